@@ -34,6 +34,24 @@ The unused reserve also stays available for segments that fall below 12 shards.
 - **Refusing in the request handler** broke repeated writes of stored shards on a full node. The limit is a space class instead.
 - **An extra map version exposed an older fault.** Two checks 1.7 s apart made an open segment count as idle before its range was settled, so a loss was reported 15 s late.
 
+## Failed disks
+
+The first version sized the reserve from the working disks. With 15 nodes of 2 disks, 53% full, one failed disk on each of two nodes made every write fail with `ENOSPC`, in 4 of 4 runs.
+The 14th largest node was then half a node, so `max_node_bytes` halved every node, although 13 + 2 x 0.5 nodes hold as many stripes as 14. Release 0.5.0 had 133 MB writable.
+
+| Option | Objection |
+|---|---|
+| Drop the limit of the 14th largest node | Clusters of unequal nodes would lose their reserve |
+| The controller remembers each node's largest capacity | It cannot distinguish a failed disk from a removed one, or from a file system that other data fills |
+| Store each disk's size on the node's other disks | Exact for unequal disks, but a change of a stored format |
+| The node's record counts working and failed disks, and a failed disk has the mean size | Chosen, and the only one built. The result is capped by the stripes that fit on the working disks, so an overestimate costs only reserve |
+
+In the unit test, two failed disks now leave a reserve of 0 permille on 15 nodes (499 before), and of 44 on 24 nodes (87 before). Two nodes of half the size among 24 keep 87.
+The original trigger leaves 124 MB writable, in 1 run.
+
+A first cluster test expected 70% of the earlier free space, 44.6 MB, before the first `ENOSPC`, and failed. In a second run, both reduced nodes were full after 41.9 MB, with the others at 82%.
+These 15 nodes have no slack: each stripe must include exactly one reduced node. Rebalancing made 8.4 MB more writable within about 2 s. The test now includes the writes after rebalancing.
+
 ## Results
 
 These runs used real node processes on 4 cores of a shared machine.

@@ -47,6 +47,11 @@ uint64_t get_usable_bytes(const proto::NodeRecord& node) {
   return node.usable_bytes() != 0 ? node.usable_bytes() : node.capacity_bytes();
 }
 
+uint64_t include_failed_disks(const proto::NodeRecord& node, uint64_t working_bytes) {
+  if (node.working_disk_count() == 0) return working_bytes;
+  return working_bytes + working_bytes / node.working_disk_count() * node.failed_disk_count();
+}
+
 uint64_t estimate_used_bytes(const proto::NodeRecord& node) {
   return get_usable_bytes(node) / 100 * std::min(node.used_percent(), 100U);
 }
@@ -96,7 +101,7 @@ ClusterSpace estimate_cluster_space(const proto::ClusterMap& map, const UsageLoo
       list_overcommitted_nodes(map, [](NodeId) { return false; });
   for (const proto::NodeRecord& node : map.nodes()) {
     if (node.has_storage_role() && !node.is_draining())
-      member_capacities.push_back(node.capacity_bytes());
+      member_capacities.push_back(include_failed_disks(node, node.capacity_bytes()));
     if (!is_capacity_counted(node)) continue;
     if (std::ranges::count(overcommitted_ids, node.node_id()) > 0)
       overcommitted_indexes.push_back(available_bytes.size());

@@ -32,6 +32,10 @@ bool is_capacity_counted(const proto::NodeRecord& node);
 // Returns the capacity of `node` without the reserve for backfill and compaction.
 uint64_t get_usable_bytes(const proto::NodeRecord& node);
 
+// Scales `working_bytes`, a sum over the working disks of `node`, to all of its disks. The size of
+// a failed disk may be unreadable, so it counts as the mean of the working ones.
+uint64_t include_failed_disks(const proto::NodeRecord& node, uint64_t working_bytes);
+
 // These two are accurate to within a few percent of the capacity of `node`.
 uint64_t estimate_used_bytes(const proto::NodeRecord& node);
 // Returns what clients can still write to `node`.

@@ -23,6 +23,7 @@ bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRec
          left.rack() != right.rack() || left.has_storage_role() != right.has_storage_role() ||
          left.has_metadata_role() != right.has_metadata_role() || left.state() != right.state() ||
          left.incarnation() != right.incarnation() || left.is_full() != right.is_full() ||
+         left.failed_disk_count() != right.failed_disk_count() ||
          left.is_reserve_exhausted() != right.is_reserve_exhausted() ||
          left.is_repair_space_exhausted() != right.is_repair_space_exhausted() ||
          left.is_metadata_space_low() != right.is_metadata_space_low() ||

@@ -17,7 +17,10 @@ constexpr uint64_t kByteLimitHysteresisDivisor = 100;
 // Sums over a set of nodes.
 struct UsageSum {
   void add_node(const NodeUsage& node) {
-    if (!node.record->is_draining()) usable_bytes.push_back(node.usable_bytes);
+    if (!node.record->is_draining()) {
+      usable_bytes.push_back(node.usable_bytes);
+      nominal_bytes.push_back(include_failed_disks(*node.record, node.usable_bytes));
+    }
     used_bytes += node.used_bytes;
     missing_bytes += node.missing_bytes;
   }
@@ -25,6 +28,8 @@ struct UsageSum {
   uint64_t compute_capacity() const { return compute_shard_capacity(usable_bytes) * kShardCount; }
 
   std::vector<uint64_t> usable_bytes;
+  // Like `usable_bytes`, but with failed disks.
+  std::vector<uint64_t> nominal_bytes;
   uint64_t used_bytes = 0;
   uint64_t missing_bytes = 0;
 };
@@ -65,9 +70,11 @@ proto::SpaceLimits plan_space_limits(const ClusterUsage& usage, const proto::Spa
   }
   if (all.usable_bytes.size() < kShardCount) return current;
 
-  // Dead nodes count, so their repair consumes the reserve and not the clients' space.
+  // Dead nodes and failed disks count, so their repair consumes the reserve, not the clients'
+  // space.
   proto::SpaceLimits limits = current;
-  const uint64_t protected_shard_bytes = compute_protected_capacity(all.usable_bytes);
+  const uint64_t protected_shard_bytes = std::min(compute_protected_capacity(all.nominal_bytes),
+                                                  compute_shard_capacity(all.usable_bytes));
   const auto [low_bytes, high_bytes] =
       std::minmax({protected_shard_bytes, current.max_node_bytes()});
   if (high_bytes - low_bytes > high_bytes / kByteLimitHysteresisDivisor) {

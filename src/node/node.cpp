@@ -290,6 +290,8 @@ proto::HeartbeatRequest Node::create_report() {
   node.set_is_reserve_exhausted(status.is_reserve_exhausted);
   node.set_is_repair_space_exhausted(status.is_repair_space_exhausted);
   node.set_usable_bytes(status.usable_bytes);
+  node.set_working_disk_count(status.disk_count - status.failed_disk_count);
+  node.set_failed_disk_count(status.failed_disk_count);
   node.set_used_percent(status.used_bytes >= status.usable_bytes
                             ? 100
                             : status.used_bytes * 100 / status.usable_bytes);

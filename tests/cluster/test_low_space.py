@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import shutil
 
 from local_cluster import run_quorumfs, wait_until
 
@@ -55,6 +56,36 @@ def test_space_on_too_few_nodes_is_not_reported_as_writable(start_cluster):
     assert capacity["writable_bytes"] == 0
     assert "room for 0 B of file data" in cluster.run_command("status").stdout
     wait_until(lambda: get_free_bytes(cluster) == 0)
+
+
+def test_failed_disks_consume_the_repair_reserve(start_cluster):
+    cluster = start_cluster(node_count=15, arguments=["--disks", 2],
+                            settings={"storage.capacity_bytes": 8 * MEBIBYTE})
+    initial_bytes = cluster.get_report("status")["capacity"]["writable_bytes"]
+    old_path, old_data = cluster.mounts[0] / "old", os.urandom(initial_bytes * 6 // 10)
+    old_path.write_bytes(old_data)
+    cluster.kill_nodes([0, 1])
+    for index in (0, 1):
+        disk = cluster.directory / f"node.{index}" / "disk.1"
+        shutil.rmtree(disk)
+        disk.touch()
+    cluster.start()
+    cluster.run_command("backfill", "wait", "--timeout", 120)
+
+    expected_bytes = 0.7 * (initial_bytes - len(old_data))
+    wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"] >= expected_bytes)
+    wait_until(lambda: get_free_bytes(cluster) >= expected_bytes)
+    # If the two reduced nodes fill first, the remaining space is writable only after rebalancing.
+    byte_counts = []
+
+    def fill_next_directory():
+        contents = fill_directory(cluster.mounts[0] / f"new.{len(byte_counts)}")
+        byte_counts.append(sum(map(len, contents.values())))
+        return sum(byte_counts)
+
+    assert fill_next_directory() > 0
+    wait_until(lambda: fill_next_directory() >= expected_bytes)
+    assert old_path.read_bytes() == old_data
 
 
 def test_deletes_on_a_full_cluster_free_space_within_thirty_seconds(start_cluster):

@@ -32,6 +32,19 @@ class SpacePlanningTest : public testing::Test {
     tracker_.record_heartbeat(map_, heartbeat, now);
   }
 
+  // Reports half the usual capacity, on one working disk.
+  void report_half_capacity(int node_count, uint32_t failed_disk_count, uint64_t used_percent) {
+    for (int i = 0; i < node_count; ++i) {
+      map_.mutable_nodes(i)->set_working_disk_count(1);
+      map_.mutable_nodes(i)->set_failed_disk_count(failed_disk_count);
+      proto::HeartbeatRequest heartbeat;
+      *heartbeat.mutable_node() = map_.nodes(i);
+      heartbeat.mutable_usage()->set_usable_bytes(50 * kBytesPerPercent);
+      heartbeat.mutable_usage()->set_used_bytes(used_percent * kBytesPerPercent / 2);
+      tracker_.record_heartbeat(map_, heartbeat, {});
+    }
+  }
+
   // Reports a complete count of the fragments of the nodes 1 to `node_count`.
   void report_debt(int node_count, uint64_t missing_percent) {
     proto::HeartbeatRequest heartbeat;
@@ -69,6 +82,27 @@ TEST_F(SpacePlanningTest, ReserveIsTheShareOfTwoNodesWhereOthersCanReplaceThem) 
     add_nodes(node_count - map_.nodes_size(), 0);
     EXPECT_NEAR(update_limits().repair_reserve_permille(), expected_permille, 1) << node_count;
   }
+}
+
+TEST_F(SpacePlanningTest, FailedDisksConsumeTheReserve) {
+  for (const auto& [node_count, expected_permille] : {std::pair{15, 0}, {16, 67}, {24, 44}}) {
+    add_nodes(node_count - map_.nodes_size(), 56);
+    report_half_capacity(2, /*failed_disk_count=*/1, 56);
+    EXPECT_NEAR(update_limits().repair_reserve_permille(), expected_permille, 1) << node_count;
+    EXPECT_GE(update_limits().max_node_bytes(), 100 * kBytesPerPercent) << node_count;
+  }
+}
+
+TEST_F(SpacePlanningTest, SmallNodesDoNotConsumeTheReserve) {
+  add_nodes(24, 56);
+  report_half_capacity(2, /*failed_disk_count=*/0, 56);
+  EXPECT_NEAR(update_limits().repair_reserve_permille(), 2000 / 23.0, 1);
+}
+
+TEST_F(SpacePlanningTest, StripesMustFitOnTheWorkingDisks) {
+  add_nodes(14, 20);
+  report_half_capacity(1, /*failed_disk_count=*/1, 40);
+  EXPECT_EQ(update_limits().max_node_bytes(), 50 * kBytesPerPercent);
 }
 
 TEST_F(SpacePlanningTest, EvenGrowthNeedsNoNewLimits) {

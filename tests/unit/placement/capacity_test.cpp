@@ -62,5 +62,24 @@ TEST(CapacityTest, EstimateExcludesDeadAndDrainingNodes) {
   EXPECT_EQ(estimate_cluster_space(map).writable_bytes, 6000);
 }
 
+TEST(CapacityTest, FailedDisksConsumeTheReserveButSmallNodesDoNot) {
+  const auto estimate_space = [](int half_node_count, uint32_t failed_disk_count) {
+    proto::ClusterMap map;
+    for (int i = 0; i < 15; ++i) {
+      proto::NodeRecord& node = *map.add_nodes();
+      node.set_has_storage_role(true);
+      node.set_working_disk_count(i < half_node_count ? 1 : 2);
+      node.set_failed_disk_count(i < half_node_count ? failed_disk_count : 0);
+      node.set_capacity_bytes(uint64_t{500} * node.working_disk_count());
+      node.set_used_percent(40);
+    }
+    return estimate_cluster_space(map);
+  };
+  EXPECT_EQ(estimate_space(2, /*failed_disk_count=*/1).capacity_bytes, 10000);
+  EXPECT_EQ(estimate_space(2, /*failed_disk_count=*/1).writable_bytes, 6000);
+  EXPECT_EQ(estimate_space(3, /*failed_disk_count=*/1).capacity_bytes, 7500);
+  EXPECT_EQ(estimate_space(2, /*failed_disk_count=*/0).capacity_bytes, 5000);
+}
+
 }  // namespace
 }  // namespace quorumfs
