@@ -255,6 +255,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A rename of a file gave its directory a second kernel inode](bugs/rename-detaches-directory.md)
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
+- [Repair stalled on a full cluster of unequal nodes](bugs/repair-stalls-on-unequal-nodes.md)
 - [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
 - [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)

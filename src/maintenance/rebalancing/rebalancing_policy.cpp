@@ -34,9 +34,13 @@ UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map) {
   });
   UnbalancedNodes result;
   for (const proto::NodeRecord* node : nodes) {
-    if (node->used_percent() < weighted_percent / total_capacity) {
-      if (has_usage_gap(*fullest, *node)) result.targets.push_back(node);
-    } else if (node->used_percent() >= kMinSourceUsedPercent && has_usage_gap(*node, *emptiest)) {
+    const bool is_below_mean = node->used_percent() < weighted_percent / total_capacity;
+    // The nodes below the mean may be a few large ones that are members of every segment.
+    if ((is_below_mean || fullest->is_repair_space_exhausted()) && has_usage_gap(*fullest, *node)) {
+      result.targets.push_back(node);
+    }
+    if (!is_below_mean && node->used_percent() >= kMinSourceUsedPercent &&
+        has_usage_gap(*node, *emptiest)) {
       result.sources.push_back(node);
     }
   }

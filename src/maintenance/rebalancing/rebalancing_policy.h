@@ -12,7 +12,7 @@ namespace quorumfs {
 struct UnbalancedNodes {
   // At least half full, and not below the mean usage.
   std::vector<const proto::NodeRecord*> sources;
-  // Below the mean usage.
+  // Below the mean usage. While a node has no space for repair, all nodes with usable space.
   std::vector<const proto::NodeRecord*> targets;
 };
 

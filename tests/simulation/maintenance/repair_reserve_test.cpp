@@ -2,6 +2,7 @@
 #include "common/saturating_arithmetic.h"
 #include "protocol/controller_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -89,6 +90,32 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
                       options_.node.storage.journal_bytes + free_bytes);
   }
 
+  // Removes a node whose fragments have only two possible targets, each with `target_free_bytes`.
+  void start_blocked_repair(uint64_t target_free_bytes) {
+    options_.node.storage.capacity_bytes = 2 * kCapacityBytes;
+    options_.node.controller.dead_timeout = 30min;
+    start_cluster(kShardCount);
+    append_bytes(4 << 20);
+    seal_segments();
+    // In later segments, the new nodes replace the two old ones.
+    const std::vector<int> old_nodes = list_storage_nodes(0, 2);
+    const std::vector<int> new_nodes = list_storage_nodes(kShardCount, 2);
+    add_nodes(2);
+    crash_nodes(old_nodes);
+    simulator_.run_for(10s);
+    append_bytes(8 << 20);
+    start_nodes(old_nodes);
+    simulator_.run_for(10s);
+    seal_segments();
+    // Repair needs space on the new nodes. Their fragments can move only to old_nodes[0], which is
+    // 40% full. The mean usage is about 33%.
+    for (const int index : new_nodes) set_free_bytes(index, target_free_bytes);
+    set_free_bytes(old_nodes[0], 600 << 10);
+    crash_nodes({old_nodes[1]});
+    simulator_.run_for(20s);
+    remove_nodes({old_nodes[1]});
+  }
+
   void expect_full_redundancy() {
     ASSERT_TRUE(is_ok(wait_for_backfill(5min)));
     crash_nodes(list_storage_nodes(10, 4));
@@ -105,6 +132,31 @@ TEST_P(RepairReserveTest, FullClusterRepairsTwoDeadNodes) {
   simulator_.run_for(20s);
   EXPECT_LT(fill_cluster(), reported_bytes / 50);
   expect_full_redundancy();
+}
+
+TEST_P(RepairReserveTest, FullClusterOfUnequalNodesRepairsTwoLargeDeadNodes) {
+  options_.node.storage.capacity_bytes = 3 * kCapacityBytes;
+  start_cluster(17);
+  for (const int index : list_storage_nodes(6, 11)) set_free_bytes(index, kCapacityBytes);
+  simulator_.run_for(20s);
+  fill_cluster();
+  seal_segments();
+  crash_nodes(list_storage_nodes(0, 2));
+  simulator_.run_for(20s);
+  expect_full_redundancy();
+}
+
+TEST_P(RepairReserveTest, NodeAboveTheMeanUsageReceivesFragmentsThatBlockRepair) {
+  start_blocked_repair(/*target_free_bytes=*/32 << 10);
+  expect_full_redundancy();
+}
+
+TEST_P(RepairReserveTest, FragmentLargerThanTheFreeSpaceOfItsTargetsIsRepaired) {
+  // This is more than 4% of a target's capacity, and less than a fragment.
+  start_blocked_repair(/*target_free_bytes=*/52 << 10);
+  const auto result = wait_for_backfill(1min);
+  check_intermittent_issue(result.has_value(), "repair stalls on very small nodes",
+                           is_ok(result).message());
 }
 
 TEST_P(RepairReserveTest, WriterLeavesSpaceForPendingRepairOfFourRemovedNodes) {

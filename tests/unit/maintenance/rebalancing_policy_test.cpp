@@ -71,6 +71,13 @@ TEST(RebalancingPolicyTest, NodeWithoutRepairSpaceIsASourceDespiteASmallGap) {
   EXPECT_FALSE(is_move_beneficial(source, make_status(97), 5));
 }
 
+TEST(RebalancingPolicyTest, NodesAboveTheMeanAreTargetsOnlyWhileANodeLacksRepairSpace) {
+  proto::ClusterMap map = make_map({{7, 100}, {3, 92}, {5, 35}});
+  EXPECT_THAT(find_unbalanced_nodes(map).targets, SizeIs(5));
+  map.mutable_nodes(0)->set_is_repair_space_exhausted(true);
+  EXPECT_THAT(find_unbalanced_nodes(map).targets, SizeIs(8));
+}
+
 TEST(RebalancingPolicyTest, TargetIsNoMemberAndKeepsRackLimit) {
   // Nodes 1 to 14 are the members, two per rack. Node 15 is in rack 1, 16 in rack 0, 17 in rack 7.
   proto::ClusterMap map = make_map({{17, 0}});
