@@ -208,6 +208,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
 - [`node --check` accepted what the start refused](bugs/node-check.md)
 - [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
+- [One old `..` in a covered mount, not diagnosed](bugs/old-parent-in-covered-mount.md)
 - [An open during the mount's own append left a short size](bugs/open-during-append.md)
 - [An open kept a writable mapping's stale pages after a change of leader](bugs/open-keeps-stale-pages.md)
 - [`status` and the dashboard were better than the truth](bugs/optimistic-health-reports.md)
