@@ -36,3 +36,6 @@ In all 9 failing seeds of the first variant, the busiest leader committed 232 to
 Seeds 7 and 19 have hundreds of refusals in every variant.
 
 **Test.** `BusyLeadersBatchTheProbesOfOpenSegments` allows fewer than 224 requests, and counted 715 without the fix.
+
+**Slow storage processors.** On `422bf41`, seed 1 refuses one write on that hardware, and seeds 2 to 24 refuse none. On `77e9cc0`, none of the 24 does.
+The cause is not diagnosed. The test reports that one refusal as the known issue `early-refusals`, and fails at two.
