@@ -233,6 +233,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
 - [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
 - [Overwrites starved reads](bugs/read-starved-by-overwrites.md)
+- [Ordinary reads were refused beside another thread's io_uring](bugs/reads-refused-beside-a-ring.md)
 - [Reads failed with one hung disk or two paused nodes](bugs/reads-with-stalled-disks.md)
 - [Copies and asynchronous reads ended early, and `sendfile` returned old bytes (fixed, except during faults)](bugs/reads-without-a-request.md)
 - [A recovered partition stayed read-only although enough nodes ran](bugs/recovered-group-waits-for-down-nodes.md)
