@@ -12,6 +12,7 @@ namespace {
 
 // The default of fs.aio-max-nr.
 constexpr uint64_t kMaxControlBlockCount = 65536;
+constexpr std::string_view kAioMappingPrefix = "/[aio]";
 constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 
 std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
@@ -104,7 +105,13 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
 
 bool has_asynchronous_queue(pid_t thread_id) {
   return std::ranges::any_of(read_shared_mappings(thread_id), [](const SharedMapping& mapping) {
-    return mapping.path.starts_with("/[aio]") || mapping.path == kRingMappingName;
+    return mapping.path.starts_with(kAioMappingPrefix) || mapping.path == kRingMappingName;
+  });
+}
+
+bool has_aio_context(pid_t thread_id) {
+  return std::ranges::any_of(read_shared_mappings(thread_id), [](const SharedMapping& mapping) {
+    return mapping.path.starts_with(kAioMappingPrefix);
   });
 }
 

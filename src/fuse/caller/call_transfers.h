@@ -37,6 +37,7 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call);
 std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection direction);
 // Returns whether the thread's process maps a queue of AIO or io_uring.
 bool has_asynchronous_queue(pid_t thread_id);
+bool has_aio_context(pid_t thread_id);
 bool may_have_unfinished_ring_entry(pid_t thread_id);
 
 // Removes the transfers whose descriptor names another inode.

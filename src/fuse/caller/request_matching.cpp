@@ -269,10 +269,12 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
   const auto uses_file_offset = [](const Transfer& transfer) {
     return transfer.descriptor && transfer.offset == Transfer::kFileOffset;
   };
-  // Outside io_uring, the request can be an AIO read beside the ring of another thread.
+  // An AIO read matches no transfer either, and another thread's ring can be busy meanwhile.
+  const bool may_be_aio = !call.is_running_io_uring() && (read.file_flags & O_DIRECT) != 0 &&
+                          has_aio_context(thread_id);
   if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0 ||
       (std::ranges::none_of(transfers, uses_file_offset) &&
-       !(call.is_running_io_uring() && may_be_ring_transfer_at_file_offset(call, read)))) {
+       (may_be_aio || !may_be_ring_transfer_at_file_offset(call, read)))) {
     return {};
   }
   return check_ring_advances_offset(read);
