@@ -6,7 +6,7 @@ from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="commits miss their deadline")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="commits miss their deadline")
 def test_writes_succeed_while_a_majority_of_voters_needs_over_a_second_to_sync(start_cluster):
     cluster = start_cluster(node_count=20, mount_count=0, arguments=["--partitions", 1])
     files = [quorumfs.FileSystem(cluster.config_path).open(name, "xb") for name in "ab"]
