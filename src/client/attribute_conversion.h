@@ -20,7 +20,9 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .ctime_ns = attributes.ctime_ns(),
           .parent_id = attributes.parent_id(),
           .symlink_target = attributes.symlink_target(),
-          .is_buffered = attributes.is_buffered()};
+          .is_buffered = attributes.is_buffered(),
+          .volume_id = attributes.volume_id(),
+          .is_converting = attributes.is_converting()};
 }
 
 }  // namespace quorumfs

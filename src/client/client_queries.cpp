@@ -101,6 +101,7 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::st
   page.entries.reserve(response.entries_size());
   for (proto::DirectoryEntry& entry : *response.mutable_entries()) {
     page.entries.push_back({std::move(*entry.mutable_name()), entry.inode_id(), entry.file_type()});
+    page.entries.back().is_volume_root = entry.is_volume_root();
     if (entry.has_attributes()) {
       page.entries.back().attributes = to_file_attributes(entry.attributes());
     }

@@ -35,6 +35,9 @@ struct FileAttributes {
   std::string symlink_target;
   // Mounts may buffer appends. New regular files and directories inherit it from their directory.
   bool is_buffered = false;
+  VolumeId volume_id = kRootVolumeId;
+  // A directory whose subtree may still have inodes of another volume.
+  bool is_converting = false;
   // Until then a directory's entry, mode and owner cannot change, so a kernel may cache them. In
   // the past for other types, and without ClientOptions::pins_directories.
   TimePoint lease_expiry;
@@ -42,6 +45,7 @@ struct FileAttributes {
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_symlink() const { return S_ISLNK(mode); }
+  bool is_volume_root() const { return handle.inode_id == get_volume_root_id(volume_id); }
 };
 
 // A file is open until the last copy of this is destroyed, which may happen on any thread and after
@@ -136,6 +140,7 @@ struct DirectoryEntry {
   uint32_t file_type = 0;
   // Present if requested, unless the inode is in another partition than the directory.
   std::optional<FileAttributes> attributes;
+  bool is_volume_root = false;
 };
 
 struct DirectoryPage {
@@ -149,6 +154,9 @@ struct DirectoryPage {
 struct FileSystemUsage {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  // Both are 0 while they are unknown.
+  uint64_t inode_capacity = 0;
+  uint64_t available_inode_count = 0;
 };
 
 }  // namespace quorumfs

@@ -24,6 +24,9 @@ struct Feature {
   FeatureVersion version;
 };
 
+inline constexpr Feature kBatchRemovalFeature{"the removal of entries in batches", 2};
+inline constexpr Feature kVolumesFeature{"volumes", 2};
+
 // Errors: kNotSupported if `active_version` is below that of `feature`.
 Result<void> check_feature(Feature feature, FeatureVersion active_version);
 

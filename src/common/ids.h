@@ -26,6 +26,13 @@ constexpr InodeId make_inode_id(PartitionId partition, uint64_t counter) {
 constexpr PartitionId get_inode_partition(InodeId inode_id) { return inode_id & 0xfff; }
 inline constexpr InodeId kRootInodeId = make_inode_id(0, 1);
 
+// The inode id of the volume's root, except for the root volume.
+using VolumeId = uint64_t;
+inline constexpr VolumeId kRootVolumeId = 0;
+constexpr InodeId get_volume_root_id(VolumeId volume_id) {
+  return volume_id == kRootVolumeId ? kRootInodeId : volume_id;
+}
+
 // Names one generation of a file. Writes through it fail once that generation has ended.
 struct FileHandle {
   InodeId inode_id = 0;

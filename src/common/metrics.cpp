@@ -28,6 +28,10 @@ prometheus::Gauge& Metrics::get_gauge(const std::string& name, const std::string
   return register_family(prometheus::BuildGauge(), *registry_, name, help).Add(labels);
 }
 
+void Metrics::remove_gauge(const std::string& name, prometheus::Gauge& gauge) {
+  register_family(prometheus::BuildGauge(), *registry_, name, "").Remove(&gauge);
+}
+
 prometheus::Histogram& Metrics::get_latency_histogram(const std::string& name,
                                                       const std::string& help,
                                                       const prometheus::Labels& labels) {

@@ -25,6 +25,8 @@ class Metrics {
                                    const prometheus::Labels& labels = {});
   prometheus::Gauge& get_gauge(const std::string& name, const std::string& help,
                                const prometheus::Labels& labels = {});
+  // Ends the export of `gauge`, which get_gauge() has returned for `name`, and destroys it.
+  void remove_gauge(const std::string& name, prometheus::Gauge& gauge);
   // Observations are in seconds.
   prometheus::Histogram& get_latency_histogram(const std::string& name, const std::string& help,
                                                const prometheus::Labels& labels = {});

@@ -39,6 +39,8 @@ namespace quorumfs {
   X(kInterrupted, 28, "interrupted", EINTR)                                                \
   X(kLockLost, 29, "lock_lost", EIO)                                                       \
   X(kTooManyLocks, 30, "too_many_locks", ENOLCK)                                           \
+  X(kCrossVolume, 35, "cross_volume", EXDEV)                                               \
+  X(kQuotaExceeded, 36, "quota_exceeded", EDQUOT)                                          \
   /* Transport errors. kNotSent: the peer did not and will not execute the request. */     \
   /* kNoResponse: the deadline passed or the connection broke; the peer may execute it. */ \
   X(kNotSent, 40, "not_sent", EIO)                                                         \

@@ -22,6 +22,7 @@ inline constexpr uint64_t kMaxFileSize = (uint64_t{1} << 63) - 1;
 inline constexpr uint32_t kMaxLinkCount = 65000;
 inline constexpr int kMaxCommitExtentCount = 1024;
 inline constexpr int kMaxSwapExtentCount = 1024;
+inline constexpr int kMaxRemovalBatchLength = 64;
 // Inode ids in one GetAttributesRequest, and entries, inodes or hints in one response.
 inline constexpr uint32_t kMaxPageLength = 1024;
 inline constexpr uint32_t kMaxExtentPageLength = 4096;
