@@ -21,6 +21,10 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .parent_id = attributes.parent_id(),
           .symlink_target = attributes.symlink_target(),
           .is_buffered = attributes.is_buffered(),
+          .is_write_once = attributes.is_write_once(),
+          .is_frozen = attributes.is_frozen(),
+          .is_immutable = attributes.is_immutable(),
+          .allows_unlinked_writes = attributes.allows_unlinked_writes(),
           .volume_id = attributes.volume_id(),
           .is_converting = attributes.is_converting()};
 }

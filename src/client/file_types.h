@@ -35,6 +35,11 @@ struct FileAttributes {
   std::string symlink_target;
   // Mounts may buffer appends. New regular files and directories inherit it from their directory.
   bool is_buffered = false;
+  // As in proto::InodeAttributes.
+  bool is_write_once = false;
+  bool is_frozen = false;
+  bool is_immutable = false;
+  bool allows_unlinked_writes = false;
   VolumeId volume_id = kRootVolumeId;
   // A directory whose subtree may still have inodes of another volume.
   bool is_converting = false;
@@ -45,6 +50,11 @@ struct FileAttributes {
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_symlink() const { return S_ISLNK(mode); }
+  bool has_final_contents() const { return is_regular_file() && (is_frozen || is_immutable); }
+  // See WriterRegistry.
+  bool needs_writer_registration() const {
+    return is_regular_file() && is_write_once && !has_final_contents();
+  }
   bool is_volume_root() const { return handle.inode_id == get_volume_root_id(volume_id); }
 };
 
@@ -59,6 +69,8 @@ struct InodeTemplate {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t device_number = 0;
+  // Client::create_file() then includes WriterRegistry::add_writer().
+  bool registers_writer = false;
 };
 
 // What Client::create_file() does if the name exists.
@@ -85,6 +97,11 @@ struct AttributeChanges {
   std::optional<int64_t> atime_ns;
   std::optional<int64_t> mtime_ns;
   std::optional<bool> is_buffered;
+  std::optional<bool> is_write_once;
+  std::optional<bool> allows_unlinked_writes;
+  // Irreversible, and not combined with other changes. See proto::SetAttributes.
+  bool sets_immutable = false;
+  bool sets_removing = false;
   // As SetIdBits::kClear. It applies before `mode`, and not to a directory.
   bool clears_set_id_bits = false;
   // The change fails with kNotPermitted if the inode has another owner or group.

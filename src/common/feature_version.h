@@ -27,6 +27,10 @@ struct Feature {
 inline constexpr Feature kBatchRemovalFeature{"the removal of entries in batches", 2};
 inline constexpr Feature kVolumesFeature{"volumes", 2};
 
+inline constexpr Feature kWriteOnceFeature{"write-once trees", 2};
+inline constexpr Feature kPublishedTreeFeature{"published trees", 2};
+inline constexpr Feature kTemporaryFileFeature{"temporary files", 2};
+
 // Errors: kNotSupported if `active_version` is below that of `feature`.
 Result<void> check_feature(Feature feature, FeatureVersion active_version);
 
