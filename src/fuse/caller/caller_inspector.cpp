@@ -219,6 +219,20 @@ Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
   });
 }
 
+Task<bool> CallerInspector::has_finished_ring_submission(pid_t thread_id) {
+  // These wait for replies, completions, new entries, or the inode's lock before a write.
+  constexpr std::array kFunctionNames{
+      "fuse_direct_IO", "io_cqring_wait", "io_uring_enter",         "io_wq_worker",
+      "io_sq_thread",   "fuse_dio_lock",  "fuse_direct_write_iter", "fuse_file_write_iter"};
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (!call.is_running_io_uring()) co_return true;
+  const auto read_wait_channel = [thread_id] { return read_thread_file(thread_id, "wchan"); };
+  const std::optional<std::string> wait_channel = co_await run_file_reader(read_wait_channel);
+  co_return std::ranges::any_of(kFunctionNames, [&](std::string_view name) {
+    return wait_channel && wait_channel->find(name) != std::string::npos;
+  });
+}
+
 // The kernel turns most fatal signals into a pending SIGKILL of each thread. It does not if the
 // signal dumps core, if another one is pending, or if a tracer may still suppress it.
 bool has_fatal_signal(pid_t thread_id) {

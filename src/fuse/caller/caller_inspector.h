@@ -61,6 +61,8 @@ class CallerInspector {
   // Returns whether an mmap(2) of the thread's process waits for direct writes. It holds the lock
   // that every reader of that process's memory needs.
   Task<bool> has_blocked_mmap(pid_t thread_id);
+  // Returns whether the thread is known not to be between two requests of an io_uring write.
+  Task<bool> has_finished_ring_submission(pid_t thread_id);
 
  private:
   // These two return nullopt if an execve(2) of the inspected thread blocks the read.

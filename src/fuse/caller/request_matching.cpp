@@ -102,12 +102,6 @@ bool has_kernel_version(const char* version) {
   return strverscmp(system.release, version) >= 0;
 }
 
-// fuse_direct_IO() sends all parts of an AIO or io_uring call at once, and does not advance the
-// file offset.
-bool takes_asynchronous_path(const TransferRequest& request) {
-  return (request.file_flags & O_DIRECT) != 0 || has_kernel_version("6.13");
-}
-
 // For a request that matches no transfer.
 bool may_be_ring_transfer_at_file_offset(const SystemCall& call, const TransferRequest& request) {
   if (!call.is_running_io_uring() && !may_have_unfinished_ring_entry(call.thread_id)) return false;
@@ -264,19 +258,20 @@ Result<void> check_write_is_atomic(const WriteMatch& match, const TransferReques
 
 Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read) {
   const pid_t thread_id = call.thread_id;
+  if (!call.is_running_io_uring() && !may_have_unfinished_ring_entry(thread_id)) return {};
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kRead);
   filter_by_inode(thread_id, read.inode_id, transfers);
-  const auto uses_file_offset = [](const Transfer& transfer) {
-    return transfer.descriptor && transfer.offset == Transfer::kFileOffset;
+  if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0) return {};
+  const auto uses_file_offset = [&](const Transfer& transfer) {
+    return transfer.descriptor && transfer.offset == Transfer::kFileOffset &&
+           read_descriptor_state(thread_id, *transfer.descriptor).offset == read.offset;
   };
+  if (std::ranges::any_of(transfers, uses_file_offset)) return check_ring_advances_offset(read);
+  if (!read.is_at_unadvanced_offset) return {};
   // An AIO read matches no transfer either, and another thread's ring can be busy meanwhile.
   const bool may_be_aio = !call.is_running_io_uring() && (read.file_flags & O_DIRECT) != 0 &&
                           has_aio_context(thread_id);
-  if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0 ||
-      (std::ranges::none_of(transfers, uses_file_offset) &&
-       (may_be_aio || !may_be_ring_transfer_at_file_offset(call, read)))) {
-    return {};
-  }
+  if (may_be_aio || !may_be_ring_transfer_at_file_offset(call, read)) return {};
   return check_ring_advances_offset(read);
 }
 
@@ -324,6 +319,10 @@ Task<Result<T>> read_writer_memory(CallerInspector& inspector, pid_t thread_id, 
 
 }  // namespace
 
+bool takes_asynchronous_path(const TransferRequest& request) {
+  return (request.file_flags & O_DIRECT) != 0 || has_kernel_version("6.13");
+}
+
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
   return may_fill_request(write.data.size(), buffer_count);
 }
@@ -363,8 +362,10 @@ bool LastRead::record_request(uint64_t offset, uint64_t length) {
   return is_repeated;
 }
 
-Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
+Task<Result<void>> check_read_offset(CallerInspector& inspector, pid_t thread_id,
                                      TransferRequest read) {
+  if (!takes_asynchronous_path(read)) co_return Result<void>{};
+  const SystemCall call = co_await inspector.read_system_call(thread_id);
   constexpr std::array kOtherReadingCalls{SYS_read,    SYS_pread64,   SYS_readv,       SYS_preadv,
                                           SYS_preadv2, SYS_io_submit, SYS_io_getevents};
   if (is_splicing_call(call) || std::ranges::count(kOtherReadingCalls, call.number) > 0) {

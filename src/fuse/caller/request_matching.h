@@ -27,10 +27,14 @@ struct TransferRequest {
   bool follows_ambiguous_write = false;
   // Of the thread's later write requests that are queued for the file.
   uint64_t later_length = 0;
-  // An earlier write through the handle at `offset` had WriteMatch::may_use_file_offset.
+  // An earlier write through the handle at `offset` had WriteMatch::may_use_file_offset. In a read,
+  // it repeats the last one.
   bool is_at_unadvanced_offset = false;
 };
 
+// Returns whether an AIO or io_uring call goes through fuse_direct_IO(), which sends all of its
+// parts at once, and does not advance the file offset.
+bool takes_asynchronous_path(const TransferRequest& request);
 // Returns whether the kernel can have split a call of `buffer_count` buffers after `write`.
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count);
 
@@ -69,7 +73,7 @@ class LastRead {
 };
 
 // Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
-Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
+Task<Result<void>> check_read_offset(CallerInspector& inspector, pid_t thread_id,
                                      TransferRequest read);
 
 struct CallData {

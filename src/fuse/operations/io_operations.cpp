@@ -55,14 +55,21 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     co_await buffer_writer.emplace(context.reading_threads, request.get_caller().pid)
         .wait_for_earlier_copy();
   }
-  if (!page_read && context.open_files.at(file.fh).last_read.record_request(offset, length)) {
-    // io_uring with offset -1 reads the same bytes again and again.
-    const SystemCall call =
-        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags};
-    QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(context.caller_inspector, call, read));
+  std::optional<Result<void>> offset_check;
+  TaskScope scope(Runtime::get_current());
+  if (!page_read) {
+    const TransferRequest read{
+        .inode_id = node->handle.inode_id,
+        .offset = static_cast<uint64_t>(offset),
+        .file_flags = file.flags,
+        .is_at_unadvanced_offset =
+            context.open_files.at(file.fh).last_read.record_request(offset, length)};
+    scope.spawn(detail::store_result(
+        check_read_offset(context.caller_inspector, request.get_caller().pid, read), offset_check));
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
+  co_await scope.join();
+  if (offset_check) QFS_CO_RETURN_IF_ERROR(*offset_check);
   if (page_read) {
     if (node->writer_count > 0)
       node->mapping.shared_pages.record_contents(offset, length, data.get_view());
@@ -223,8 +230,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
       context.open_files.at(write.open_handle).split_writes[call.thread_id] = split;
     }
   } else {
-    QFS_CO_ASSIGN_OR_RETURN(write.data, co_await gather_requests(context.caller_inspector, *ticket,
-                                                                 call, transfer, match, group));
+    QFS_CO_ASSIGN_OR_RETURN(
+        write.data, co_await gather_requests(context, *ticket, call, transfer, match, group));
   }
   QFS_CO_RETURN_IF_ERROR(match);
   const uint64_t end_offset = transfer.offset + write.data.size();

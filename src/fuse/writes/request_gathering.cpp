@@ -1,12 +1,16 @@
 #include "fuse/writes/request_gathering.h"
 
 #include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "fuse/mount_context.h"
 
 namespace quorumfs {
 namespace {
 
 // Per request. The submission can be waiting for a page fault, or for other writes.
 constexpr Duration kSubmissionTimeout = 10s;
+constexpr Duration kSubmissionPollInterval = 1ms;
 
 Buffer concatenate_parts(const std::vector<Buffer>& parts, size_t length) {
   if (parts.size() == 1) return parts.front();
@@ -27,12 +31,39 @@ Task<bool> continues_write(CallerInspector& inspector, pid_t thread_id, const Wr
   co_return next_match.has_value() && next_match->kind == WriteKind::kOverwrite;
 }
 
+// Makes the thread's queued and later requests from `offset` on fail with the group.
+Failure refuse_adjacent_requests(WriteSequencer::Ticket& ticket, uint64_t offset,
+                                 const std::shared_ptr<WriteSequencer::Group>& group,
+                                 Failure failure) {
+  for (const auto& entry : ticket.find_adjacent_entries(offset, UINT64_MAX)) {
+    ticket.add_to_group(entry, group);
+    offset = entry->write.get_end_offset();
+  }
+  ticket.add_late_requests_to_group(offset, std::nullopt, group);
+  return failure;
+}
+
+// Returns whether all requests of the thread's current io_uring write have arrived in time.
+Task<bool> wait_for_ring_submission(MountContext& context, pid_t thread_id) {
+  const Deadline deadline = context.get_time() + kSubmissionTimeout;
+  while (true) {
+    const bool has_finished =
+        co_await context.caller_inspector.has_finished_ring_submission(thread_id);
+    if (has_finished) break;
+    if (context.get_time() >= deadline) co_return false;
+    co_await Runtime::get_current().sleep_for(kSubmissionPollInterval);
+  }
+  co_await context.session.wait_for_queued_requests();
+  co_return true;
+}
+
 }  // namespace
 
-Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer::Ticket& ticket,
+Task<Result<Buffer>> gather_requests(MountContext& context, WriteSequencer::Ticket& ticket,
                                      SystemCall call, TransferRequest first,
                                      Result<WriteMatch> match,
                                      std::shared_ptr<WriteSequencer::Group> group) {
+  CallerInspector& inspector = context.caller_inspector;
   const bool may_be_submitting =
       match && (call.number == SYS_io_submit || call.is_running_io_uring());
   std::vector<Buffer> parts{first.data};
@@ -56,14 +87,11 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
     if (match && match->is_asynchronous && !is_long_call &&
         (last.get_end_offset() < call_end_offset ||
          (get_length() != match->call_length && may_have_next_part(last, 1)))) {
-      const auto excess_entries = ticket.find_adjacent_entries(last.get_end_offset(), UINT64_MAX);
-      for (const auto& entry : excess_entries) ticket.add_to_group(entry, group);
-      if (!excess_entries.empty()) {
-        ticket.add_late_requests_to_group(excess_entries.back()->write.get_end_offset(),
-                                          std::nullopt, group);
-        co_return make_error(ErrorCode::kNotSupported,
-                             "a thread's adjacent writes in progress exceed {} bytes",
-                             kMaxWriteLength);
+      if (!ticket.find_adjacent_entries(last.get_end_offset(), UINT64_MAX).empty()) {
+        co_return refuse_adjacent_requests(
+            ticket, last.get_end_offset(), group,
+            make_error(ErrorCode::kNotSupported,
+                       "a thread's adjacent writes in progress exceed {} bytes", kMaxWriteLength));
       }
     }
     if (!may_be_submitting || is_long_call) break;
@@ -76,10 +104,16 @@ Task<Result<Buffer>> gather_requests(CallerInspector& inspector, WriteSequencer:
     }
     if (call.is_running_io_uring() && match->is_asynchronous &&
         last.get_end_offset() > call_end_offset && get_length() != match->call_length &&
-        may_have_next_part(last, 1)) {
-      ticket.add_late_requests_to_group(last.get_end_offset(), std::nullopt, group);
-      co_return make_error(ErrorCode::kNotSupported,
-                           "the io_uring entry of a write that may be incomplete is unreadable");
+        may_have_next_part(last, UIO_MAXIOV) && takes_asynchronous_path(last)) {
+      // The entry is unreadable, so the length of the write is unknown.
+      const bool is_submitted = co_await wait_for_ring_submission(context, call.thread_id);
+      if (!ticket.find_adjacent_entries(last.get_end_offset()).empty()) continue;
+      if (is_submitted && ticket.find_adjacent_entries(last.get_end_offset(), UINT64_MAX).empty())
+        break;
+      co_return refuse_adjacent_requests(
+          ticket, last.get_end_offset(), group,
+          make_error(ErrorCode::kNotSupported,
+                     "the io_uring entry of a write that may be incomplete is unreadable"));
     }
     if (last.get_end_offset() >= call_end_offset) break;
     const bool has_arrived = co_await ticket.wait_for_adjacent_entry(

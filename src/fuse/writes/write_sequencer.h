@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/uio.h>
 
 #include <algorithm>
 #include <list>
@@ -119,7 +120,7 @@ class WriteSequencer {
       late.mapped().next_offset = entry.write.get_end_offset();
       const std::optional<uint64_t> end_offset = late.mapped().end_offset;
       if (end_offset ? entry.write.get_end_offset() < *end_offset
-                     : may_have_next_part(entry.write, 1)) {
+                     : may_have_next_part(entry.write, UIO_MAXIOV)) {
         late_requests_.insert(std::move(late));
       }
       return std::make_shared<Entry>(std::move(entry));

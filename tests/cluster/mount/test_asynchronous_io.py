@@ -282,35 +282,50 @@ def test_io_uring_rwf_noappend_whose_entry_is_reused_does_not_append(shared_clus
     assert paths[1].read_bytes() == b"peer"
 
 
+def read_with_reused_entry(cluster, descriptor, length):
+    clear_entry(system_calls._get_ring(threading.get_native_id()))
+    buffer = ctypes.create_string_buffer(length)
+    read_length = issue_before_inspection(
+        cluster, descriptor, -1, 0, clear_entry, buffer, system_calls._IORING_OP_READ)
+    return buffer.raw[:read_length]
+
+
 @requires_io_uring
 def test_io_uring_read_at_the_file_offset_whose_entry_is_reused_is_refused(shared_cluster, paths):
     paths[1].write_bytes(b"01234567")
     with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
-        assert system_calls.read_with_io_uring(descriptor, 4, -1) == b"0123"
-        clear_entry(system_calls._get_ring(threading.get_native_id()))
+        assert read_with_reused_entry(shared_cluster, descriptor, 4) == b"0123"
         with expect_errno(errno.EOPNOTSUPP):
-            issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry,
-                                    opcode=system_calls._IORING_OP_READ)
+            read_with_reused_entry(shared_cluster, descriptor, 4)
 
 
 @requires_io_uring
-def test_split_io_uring_read_at_the_file_offset_is_not_repeated(paths):
+def test_split_io_uring_read_at_the_file_offset_is_refused(paths):
     length = 5 << 20
     os.truncate(paths[1], 2 * length)
     with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
         for _ in range(2):
             assert len(system_calls.read_with_io_uring(descriptor, length, length)) == length
-        assert len(system_calls.read_with_io_uring(descriptor, length, -1)) == length
         with expect_errno(errno.EOPNOTSUPP):
             system_calls.read_with_io_uring(descriptor, length, -1)
 
 
 @requires_io_uring
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO does not advance ki_pos")
-def test_io_uring_read_advances_the_file_offset(paths):
+def test_io_uring_read_at_the_file_offset_between_other_reads_is_refused(paths):
     paths[1].write_bytes(b"abcd")
     with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
-        assert system_calls.read_with_io_uring(descriptor, 2, -1) == b"ab"
+        assert os.read(descriptor, 2) == b"ab"
+        with expect_errno(errno.EOPNOTSUPP):
+            system_calls.read_with_io_uring(descriptor, 2, -1)
+        assert os.read(descriptor, 2) == b"cd"
+
+
+@requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO does not advance ki_pos")
+def test_io_uring_read_whose_entry_is_reused_advances_the_file_offset(shared_cluster, paths):
+    paths[1].write_bytes(b"abcd")
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+        assert read_with_reused_entry(shared_cluster, descriptor, 2) == b"ab"
         check_known_issue(os.read(descriptor, 2) == b"cd", "read returned the same bytes")
 
 
@@ -420,7 +435,6 @@ def test_io_uring_at_the_file_offset_is_refused(paths):
         for length in (2, 3 << 20):
             with expect_errno(errno.EOPNOTSUPP):
                 system_calls.write_with_io_uring(descriptor, os.urandom(length), -1)
-        assert system_calls.read_with_io_uring(descriptor, 2, -1) == b"ab"
         with expect_errno(errno.EOPNOTSUPP):
             system_calls.read_with_io_uring(descriptor, 2, -1)
     with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:

@@ -130,18 +130,28 @@ def test_write_whose_submission_waits_is_not_torn(
 
 
 @requires_io_uring
+@pytest.mark.parametrize("is_vectored", [False, True])
 def test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn(
-    shared_cluster, shared_directories
+    shared_cluster, shared_directories, is_vectored
 ):
-    def submit_and_clear_entry(descriptor, buffer):
-        return issue_before_inspection(shared_cluster, descriptor, 0, 0, clear_entry, buffer)
+    buffer_count, writev_opcode = 1024, 2
 
+    def submit_and_clear_entry(descriptor, buffer):
+        opcode = system_calls._IORING_OP_WRITE
+        if is_vectored:
+            offsets = range(0, len(buffer), len(buffer) // buffer_count)
+            opcode, buffer = writev_opcode, (ctypes.c_size_t * 2 * buffer_count)(
+                *[(ctypes.addressof(buffer) + offset, 1) for offset in offsets])
+        return issue_before_inspection(
+            shared_cluster, descriptor, 0, 0, clear_entry, buffer, opcode)
+
+    remote_path = shared_directories[1] / "file"
     directory = shared_directories[0]
     with block_submission(shared_cluster, directory, submit_and_clear_entry, 0) as write:
         time.sleep(1)
-        assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
-    assert write.exception().errno == errno.EOPNOTSUPP
-    assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
+        assert remote_path.read_bytes().count(b"b") == 0
+    expected_length = buffer_count if is_vectored else 6 << 20
+    assert remote_path.read_bytes().count(b"b") == write.result() == expected_length
 
 
 def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, shared_directories):

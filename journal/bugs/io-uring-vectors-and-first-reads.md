@@ -1,0 +1,19 @@
+# A vectored io_uring write tore, and a first read at offset -1 was repeated
+
+**The write.** An entry with 1,024 buffers of one byte was reused while its submission waited for a page fault. 768 bytes became visible without the rest.
+The mount refused an unreadable write only if its last request had 1 MiB, but a request is also full at 256 buffers.
+
+| Option | Result |
+|---|---|
+| Refuse every unreadable write of 256 bytes or more | It refuses ordinary programs whose ring is smaller than their queue |
+| Read the ring's `fdinfo`, which waits for a submission | Workers submit without that lock |
+| Wait until the thread's `wchan` shows that it has left the submission | Chosen. An unknown function gives a refusal after 10 s, never a tear |
+
+The wait also replaces the refusal of large unreadable writes, which now succeed whole. Up to Linux 6.12, a write without `O_DIRECT` is synchronous, so there is
+nothing to wait for: [that case has no exact fix](torn-large-writes.md).
+
+**The read.** Only a read that repeated an offset was inspected, so the first one at offset -1 succeeded, and a following `read` returned its bytes again.
+Every direct read is now inspected, while its data is fetched. A read whose entry is reused or names a registered file still cannot be told from one with an
+explicit offset. Clearing `FUSE_ASYNC_DIO` [was tried](../decisions/mount-caller-rules.md): it gives wrong short reads on 6.12, and makes AIO reads 30 times slower.
+
+**Tests.** `test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn` and `test_io_uring_read_at_the_file_offset_between_other_reads_is_refused` failed before.
