@@ -197,7 +197,7 @@ def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
 
 
 def clear_entry(ring):
-    ring._entry.write(bytes(64))
+    ring._entry[:] = bytes(64)
 
 
 def issue_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring",
