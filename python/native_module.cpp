@@ -97,6 +97,7 @@ void bind_file_system(py::module_& module) {
       .def("create_directory", &FileSystem::create_directory, ReleaseGil())
       .def("create_directories", &FileSystem::create_directories, ReleaseGil())
       .def("remove_directory", &FileSystem::remove_directory, ReleaseGil())
+      .def("remove_tree", &FileSystem::remove_tree, ReleaseGil())
       .def("list_directory", &FileSystem::list_directory, ReleaseGil())
       .def("create_symlink", &FileSystem::create_symlink, ReleaseGil())
       .def("create_hard_link", &FileSystem::create_hard_link, ReleaseGil())

@@ -110,6 +110,9 @@ class FileSystem {
   // Creates missing ancestors too, and succeeds if the directory exists.
   void create_directories(const std::string& path, uint32_t permissions = 0755) const;
   void remove_directory(const std::string& path) const;
+  // Removes a file, a symlink, or a directory with its contents. Once it returns, writes to each
+  // file without another link get FileGoneError. After an error, a part of the tree remains.
+  void remove_tree(const std::string& path) const;
   // Returns the entries in name order, without "." and "..".
   std::vector<DirectoryEntry> list_directory(const std::string& path) const;
   // Calls `visitor` for each entry on the calling thread, with one page of entries in memory.

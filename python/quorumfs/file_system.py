@@ -105,6 +105,10 @@ class FileSystem:
     def rmdir(self, path: Path) -> None:
         self._client.remove_directory(os.fsencode(path))
 
+    def rmtree(self, path: Path) -> None:
+        """Removes a file, a symlink, or a directory with its contents."""
+        self._client.remove_tree(os.fsencode(path))
+
     def unlink(self, path: Path) -> None:
         self._client.remove_file(os.fsencode(path))
 

@@ -109,6 +109,11 @@ class Client {
   // Unless `expected_inode_id` is 0, an entry of another inode gives kNotFound.
   Task<Result<void>> remove_file(InodeId directory_id, std::string name,
                                  InodeId expected_inode_id = 0);
+  // Like remove_file() for up to kMaxRemovalBatchLength `names`, of which absent ones are no error.
+  // Returns the indexes of those that it has left to remove_file().
+  // Errors: kNotSupported before the finalization of the upgrade.
+  Task<Result<std::vector<uint32_t>>> remove_files(InodeId directory_id,
+                                                   std::vector<std::string> names);
   Task<Result<void>> remove_directory(InodeId directory_id, std::string name);
   Task<Result<void>> rename_entry(InodeId old_directory_id, std::string old_name,
                                   InodeId new_directory_id, std::string new_name,

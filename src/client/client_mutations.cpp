@@ -152,6 +152,18 @@ Task<Result<void>> Client::remove_file(InodeId directory_id, std::string name,
   return discard_response(components_->apply_mutation(std::move(request)));
 }
 
+Task<Result<std::vector<uint32_t>>> Client::remove_files(InodeId directory_id,
+                                                         std::vector<std::string> names) {
+  QFS_CO_RETURN_IF_ERROR(get_cluster_view().check_feature(kBatchRemovalFeature));
+  proto::MutationRequest request;
+  request.mutable_remove_entries()->set_directory_id(directory_id);
+  for (std::string& name : names) request.mutable_remove_entries()->add_names(std::move(name));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MutationResponse response,
+                          co_await components_->apply_mutation(std::move(request)));
+  components_->cache.erase_directory_attributes(directory_id);
+  co_return std::vector(response.skipped_indexes().begin(), response.skipped_indexes().end());
+}
+
 Task<Result<void>> Client::remove_directory(InodeId directory_id, std::string name) {
   return discard_response(
       components_->apply_mutation(make_remove_request(directory_id, std::move(name), true)));

@@ -43,4 +43,15 @@ Task<Result<void>> rename_path(Client& client, std::string old_path, std::string
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
                                                 InodeTemplate inode = {.mode = 0755});
 
+inline std::string join_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
+}
+
+// Puts `path` before the message of an error.
+template <typename T>
+Result<T> add_path_to_error(std::string_view path, Result<T> result) {
+  if (!result) return make_error(result.error().code, "{}: {}", path, result.error().message);
+  return result;
+}
+
 }  // namespace quorumfs

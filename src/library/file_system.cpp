@@ -7,6 +7,7 @@
 
 #include "client/directory_reader.h"
 #include "client/path_resolution.h"
+#include "client/tree/tree_removal.h"
 #include "config/client_overrides.h"
 #include "library/session.h"
 
@@ -235,6 +236,13 @@ void FileSystem::remove_directory(const std::string& path) const {
                [](Client& client, const EntryLocation& entry) {
                  return client.remove_directory(entry.directory_id, entry.name);
                });
+}
+
+void FileSystem::remove_tree(const std::string& path) const {
+  session_->run_operation([&](Client& client) -> Task<Result<void>> {
+    TreeWalk walk(client.get_runtime());
+    co_return walk.get_result(co_await remove_path(client, walk, path, /*is_recursive=*/true));
+  });
 }
 
 std::vector<DirectoryEntry> FileSystem::list_directory(const std::string& path) const {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
+#include "metadata/format_version.h"
 #include "metadata/operations/repair_operations.h"
 #include "metadata/partition_leader.h"
 #include "metadata/transactions/key_lock_waits.h"
@@ -169,6 +170,10 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     proto::PartitionCommand& command, Deadline deadline) {
   const proto::MutationRequest& mutation = command.mutation();
   const MutationTargets targets = list_targets(mutation);
+  if (targets.required_feature != nullptr) {
+    QFS_CO_RETURN_IF_ERROR(co_await require_feature(replica_, partition_, cluster_view_,
+                                                    *targets.required_feature, deadline));
+  }
   if (targets.changed_file) {
     QFS_CO_RETURN_IF_ERROR(
         co_await wait_for_locked_contents(runtime_, partition_, targets.changed_file->inode_id,
@@ -209,9 +214,11 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     co_await partition_.recall_read_leases(command, deadline);
     complete_command(command, targets);
     std::string encoded_command = encode_partition_command(command);
+    const int removal_count =
+        mutation.has_remove_entry() ? 1 : mutation.remove_entries().names_size();
     Result<std::string> applied = co_await (
-        mutation.has_remove_entry() ? propose_removal(std::move(encoded_command), deadline)
-                                    : replica_.propose(std::move(encoded_command), deadline));
+        removal_count > 0 ? propose_removal(std::move(encoded_command), removal_count, deadline)
+                          : replica_.propose(std::move(encoded_command), deadline));
     turn.reset();
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
@@ -264,8 +271,10 @@ void MutationHandler::complete_command(proto::PartitionCommand& command,
   if (targets.changes_existing_names()) add_repair_state(map, command);
 }
 
-Task<Result<std::string>> MutationHandler::propose_removal(std::string command, Deadline deadline) {
-  const auto slot = co_await removal_throttle_.admit_removal(deadline - kLockWaitMargin);
+Task<Result<std::string>> MutationHandler::propose_removal(std::string command, int entry_count,
+                                                           Deadline deadline) {
+  const auto slot =
+      co_await removal_throttle_.admit_removal(entry_count, deadline - kLockWaitMargin);
   if (!slot) {
     co_return make_error(ErrorCode::kOverloaded, "partition {} has too many removals queued",
                          partition_id_);

@@ -45,7 +45,8 @@ class MutationHandler {
   // Sets the fields that the leader decides anew for each attempt.
   void complete_command(proto::PartitionCommand& command, const MutationTargets& targets);
   // Like Replica::propose(), behind the RemovalThrottle.
-  Task<Result<std::string>> propose_removal(std::string command, Deadline deadline);
+  Task<Result<std::string>> propose_removal(std::string command, int entry_count,
+                                            Deadline deadline);
   // Returns an error if this replica alone proves that to be the result of the commit.
   Result<void> refuse_dead_commit(const proto::MutationRequest& request) const;
   PartitionId choose_inode_partition(uint32_t mode);
@@ -55,7 +56,7 @@ class MutationHandler {
   PartitionService& partition_;
   Replica& replica_;
   Runtime& runtime_;
-  const ClusterView& cluster_view_;
+  ClusterView& cluster_view_;
   const PartitionId partition_id_;
   RemovalThrottle removal_throttle_;
   // Each queue is notified when its commit or abort ends.

@@ -17,8 +17,9 @@ class RemovalThrottle {
   void record_commit() { last_commit_time_ = runtime_.get_time(); }
   // Each creation allows one more removal, so that short-lived files never accumulate.
   void record_creation() { rate_limiter_.add_tokens(1); }
-  // Waits until a removal may be proposed. Returns nullopt if `deadline` passed first.
-  Task<std::optional<Semaphore::Permit>> admit_removal(Deadline deadline);
+  // Waits until the removal of `entry_count` entries may be proposed. Returns nullopt if `deadline`
+  // passed first.
+  Task<std::optional<Semaphore::Permit>> admit_removal(int entry_count, Deadline deadline);
 
  private:
   Runtime& runtime_;

@@ -1,6 +1,7 @@
 #include "cli/files/file_command.h"
-#include "cli/files/visited_entry.h"
+#include "cli/files/tree_operation.h"
 #include "client/path_resolution.h"
+#include "client/tree/visited_entry.h"
 
 namespace quorumfs {
 namespace {

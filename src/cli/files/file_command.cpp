@@ -54,10 +54,6 @@ bool has_base_name(std::string_view path) {
   return !name.empty() && name != "." && name != "..";
 }
 
-std::string join_path(std::string_view directory, std::string_view name) {
-  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", name);
-}
-
 Task<Result<std::string>> resolve_destination(Client& client, std::string source,
                                               std::string destination) {
   const Result<FileAttributes> attributes = co_await resolve_path(client, destination);

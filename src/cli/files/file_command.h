@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "client/client.h"
+#include "client/path_resolution.h"
 #include "io/runtime/event_loop.h"
 
 namespace quorumfs {
@@ -35,7 +36,6 @@ InodeTemplate make_owned_inode(uint32_t permissions);
 std::string get_base_name(std::string_view path);
 // False for the root, and for a path that ends in "." or "..".
 bool has_base_name(std::string_view path);
-std::string join_path(std::string_view directory, std::string_view name);
 // As cp and mv do: returns `destination`, or if that is a directory, the base name of `source` in
 // it. Fails if the type of `destination` is unknown.
 Task<Result<std::string>> resolve_destination(Client& client, std::string source,
@@ -49,12 +49,5 @@ Task<Result<void>> process_all_paths(
 
 // Prints an error that does not end the command.
 void print_entry_error(const Error& error);
-
-// Puts `path` before the message of an error.
-template <typename T>
-Result<T> add_path_to_error(std::string_view path, Result<T> result) {
-  if (!result) return make_error(result.error().code, "{}: {}", path, result.error().message);
-  return result;
-}
 
 }  // namespace quorumfs

@@ -48,6 +48,8 @@ const Operation& get_operation(const Request& request) {
       return kCreateInodeOperation;
     case Request::kRemoveEntry:
       return kRemoveEntryOperation;
+    case Request::kRemoveEntries:
+      return kRemoveEntriesOperation;
     case Request::kRenameEntry:
       return kRenameEntryOperation;
     case Request::kLinkInode:
@@ -82,7 +84,7 @@ Result<void> validate_mutation(const Request& request, PartitionId partition_id,
   if (request.has_requested_lease()) return make_argument_error("requested_lease is unsupported");
   if (request.has_abort_mutation()) return {};
   const Operation& operation = get_operation(request);
-  if (operation.apply_change == nullptr)
+  if (request.operation_case() == Request::OPERATION_NOT_SET)
     return make_argument_error("the mutation has no known operation");
   QFS_RETURN_IF_ERROR(validate_targets(list_targets(request), partition_count));
   if (operation.validate_request != nullptr)

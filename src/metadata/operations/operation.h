@@ -37,6 +37,8 @@ struct MutationTargets {
   bool truncates_existing_file = false;
   // The request is refused while the metadata disks are nearly full.
   bool adds_records = false;
+  // The request gives kNotSupported until this is active.
+  const Feature* required_feature = nullptr;
 
   bool changes_existing_names() const { return linked_inode_id || !unlinked_entries.empty(); }
 };
@@ -62,11 +64,15 @@ struct Operation {
   // prepared. The second runs when it is committed, and must then succeed and return `attributes`.
   Result<void> (*authorize_change)(const Mutation&, const InodeUpdate&) = nullptr;
   Result<proto::MutationResponse> (*apply_change)(const Mutation&, InodeUpdate&) = nullptr;
+
+  // Replaces all stages after `validate_request`, for an operation on many inodes of one partition.
+  proto::MutationResponse (*apply_batch)(const Mutation&, PartitionTables&) = nullptr;
 };
 
 extern const Operation kCommitWriteOperation;
 extern const Operation kCreateInodeOperation;
 extern const Operation kRemoveEntryOperation;
+extern const Operation kRemoveEntriesOperation;
 extern const Operation kRenameEntryOperation;
 extern const Operation kLinkInodeOperation;
 extern const Operation kSetAttributesOperation;

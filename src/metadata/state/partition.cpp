@@ -209,10 +209,17 @@ std::string Partition::apply_mutation(const Command& command) {
     return result = encode_failure({ErrorCode::kAborted, "the client aborted the mutation"});
   }
   const MutationTargets targets = list_targets(request);
+  if (targets.required_feature != nullptr) {
+    if (const Result<void> is_active = tables.check_feature(*targets.required_feature); !is_active)
+      return result = encode_failure(is_active.error());
+  }
   if (needs_transaction(tables, request, targets)) return begin_transaction(command);
+  const Mutation mutation{request, command.principal(), command.time_ns(), tables.log_revision};
+  if (const auto apply_batch = get_operation(request).apply_batch) {
+    return result = encode_success(apply_batch(mutation, tables));
+  }
 
-  Result<proto::MutationResponse> response = apply_to_inode(
-      tables, {request, command.principal(), command.time_ns(), tables.log_revision}, targets);
+  Result<proto::MutationResponse> response = apply_to_inode(tables, mutation, targets);
   if (has_error(response, ErrorCode::kConflict)) {
     tables.sessions.erase_result(request.session());
     return encode_failure(response.error());

@@ -1,6 +1,6 @@
-#include "cli/files/visited_entry.h"
+#include "client/tree/visited_entry.h"
 
-#include "cli/files/file_command.h"
+#include "client/path_resolution.h"
 
 namespace quorumfs {
 
@@ -16,10 +16,11 @@ Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& inner
 }
 
 Task<Result<void>> visit_unmoved_entries(
-    Client& client, TreeOperation& operation, const VisitedEntry& directory,
-    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry) {
-  const EntryPageReader read_page =
-      make_page_reader(client, directory.path, DirectoryReader(directory.entry.inode_id));
+    Client& client, TreeWalk& walk, const VisitedEntry& directory,
+    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry,
+    EntryPageReader read_page) {
+  if (!read_page)
+    read_page = make_page_reader(client, directory.path, DirectoryReader(directory.entry.inode_id));
   const auto read_unless_moved = [&]() -> Task<Result<std::vector<DirectoryEntry>>> {
     Result<std::vector<DirectoryEntry>> entries = co_await read_page();
     QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, directory));
@@ -33,7 +34,7 @@ Task<Result<void>> visit_unmoved_entries(
     if (has_moved) co_return Result<void>{};
     co_return co_await process_entry(child);
   };
-  co_return co_await operation.visit_entries(read_unless_moved, process_unless_moved);
+  co_return co_await walk.visit_entries(read_unless_moved, process_unless_moved);
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/files/tree_operation.h"
+#include "client/tree/tree_walk.h"
 
 namespace quorumfs {
 
@@ -19,10 +19,11 @@ struct VisitedEntry {
 // removed. Directory leases answer this without a request.
 Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost);
 
-// Like TreeOperation::visit_entries() for the entries of `directory`, but skips those for which
-// has_moved_directory() holds when their turn comes.
+// Like TreeWalk::visit_entries() for the entries of `directory`, but skips those for which
+// has_moved_directory() holds when their turn comes. `read_page` replaces the plain listing.
 Task<Result<void>> visit_unmoved_entries(
-    Client& client, TreeOperation& operation, const VisitedEntry& directory,
-    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry);
+    Client& client, TreeWalk& walk, const VisitedEntry& directory,
+    std::function<Task<Result<void>>(const VisitedEntry&)> process_entry,
+    EntryPageReader read_page = nullptr);
 
 }  // namespace quorumfs
