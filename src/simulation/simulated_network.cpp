@@ -28,14 +28,14 @@ bool draw_event(SimulatedHost& host, double probability) {
   return probability > 0 && std::bernoulli_distribution(probability)(host.get_random_engine());
 }
 
-Duration draw_packet_latency(SimulatedHost& source) {
+Duration draw_packet_latency(SimulatedHost& source, const SimulatedHost& destination) {
   return source.add_jitter(source.get_simulator().get_network_options().latency) +
-         source.get_network_delay();
+         source.get_delay_to(destination);
 }
 
 // Includes the retransmission of a lost packet.
-Duration draw_latency(SimulatedHost& source) {
-  const Duration latency = draw_packet_latency(source);
+Duration draw_latency(SimulatedHost& source, const SimulatedHost& destination) {
+  const Duration latency = draw_packet_latency(source, destination);
   const bool is_lost =
       draw_event(source, source.get_simulator().get_network_options().loss_probability);
   return is_lost ? latency + kRetransmissionTimeout : latency;
@@ -80,7 +80,7 @@ class SimulatedStream final : public Stream, private WorkItem {
     consume_transfer_time(host_, byte_count);
     if (peer_ == nullptr) return;
     const TimePoint arrival_time =
-        enqueue_transmission(host_, remote_host_, byte_count, draw_latency(host_));
+        enqueue_transmission(host_, remote_host_, byte_count, draw_latency(host_, remote_host_));
     for (const Buffer& buffer : buffers) peer_->add_input({arrival_time, buffer});
   }
 
@@ -221,8 +221,9 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
     const Simulator::NetworkOptions& options = get_options();
     Simulator& simulator = host_.get_simulator();
     do {
-      const TimePoint arrival_time = enqueue_transmission(host_, *find_host(simulator, destination),
-                                                          bytes.size(), draw_packet_latency(host_));
+      SimulatedHost& remote_host = *find_host(simulator, destination);
+      const TimePoint arrival_time = enqueue_transmission(host_, remote_host, bytes.size(),
+                                                          draw_packet_latency(host_, remote_host));
       if (bytes.size() >= options.min_dropped_datagram_bytes ||
           draw_event(host_, options.loss_probability)) {
         continue;
@@ -311,7 +312,7 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
   Simulator& simulator = host_.get_simulator();
   SimulatedHost* remote_host = find_host(simulator, address);
   if (remote_host == nullptr) co_return make_error(ErrorCode::kNotSent, "host not found");
-  co_await host_.sleep_for(draw_latency(host_) + draw_latency(*remote_host) +
+  co_await host_.sleep_for(draw_latency(host_, *remote_host) + draw_latency(*remote_host, host_) +
                            host_.get_outbound_link().enqueue_operation(host_.get_time(), 0) +
                            remote_host->get_inbound_link().enqueue_operation(host_.get_time(), 0));
   while (simulator.is_link_blocked(host_.get_name(), remote_host->get_name()) ||

@@ -31,6 +31,11 @@ void SimulatedHost::set_paused(bool is_paused) {
   request_wakeup(TimePoint::min());
 }
 
+Duration SimulatedHost::get_delay_to(const SimulatedHost& destination) const {
+  const auto link = link_delays_.find(&destination);
+  return network_delay_ + (link == link_delays_.end() ? 0s : link->second);
+}
+
 void SimulatedHost::consume_processor_time(Duration duration) {
   processor_time_ += duration;
   busy_end_time_ = get_time() + duration;

@@ -48,7 +48,12 @@ class SimulatedHost final : public Runtime {
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
   // Adds `delay` to everything that this host sends.
   void set_network_delay(Duration delay) { network_delay_ = delay; }
-  Duration get_network_delay() const { return network_delay_; }
+  // Adds `delay` to what this host sends to `destination`.
+  void set_link_delay(const SimulatedHost& destination, Duration delay) {
+    link_delays_[&destination] = delay;
+  }
+  // Returns the sum of both.
+  Duration get_delay_to(const SimulatedHost& destination) const;
   // The two directions of the network interface.
   SimulatedResource& get_outbound_link() { return outbound_link_; }
   SimulatedResource& get_inbound_link() { return inbound_link_; }
@@ -78,6 +83,7 @@ class SimulatedHost final : public Runtime {
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};
   Duration network_delay_{0};
+  std::map<const SimulatedHost*, Duration> link_delays_;
   ProcessorCosts processor_costs_;
   Duration processor_time_{0};
   TimePoint busy_end_time_;

@@ -19,6 +19,10 @@ target_include_directories(hung_disk_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tes
 target_compile_options(hung_disk_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(hung_disk_benchmark PRIVATE quorumfs_test_support CLI11::CLI11 GTest::gtest)
 
+add_executable(slow_node_benchmark slow_node_benchmark.cpp)
+target_compile_options(slow_node_benchmark PRIVATE ${quorumfs_warnings})
+target_link_libraries(slow_node_benchmark PRIVATE quorumfs_test_support CLI11::CLI11)
+
 add_executable(populate_namespace populate_namespace.cpp)
 target_compile_options(populate_namespace PRIVATE ${quorumfs_warnings})
 target_link_libraries(populate_namespace PRIVATE quorumfs_metadata CLI11::CLI11)
