@@ -5,7 +5,7 @@
 #include <set>
 
 #include "config/config_reader.h"
-#include "io/process/memory_limit.h"
+#include "io/process/resource_limits.h"
 
 namespace quorumfs {
 namespace {

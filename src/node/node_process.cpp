@@ -12,6 +12,8 @@
 #include "io/disk/stall_detector.h"
 #include "io/network/delayed_network.h"
 #include "io/network/threaded_network.h"
+#include "io/process/cpu_load_monitor.h"
+#include "io/process/resource_limits.h"
 #include "io/runtime/event_loop.h"
 #include "io/store/rocksdb_store.h"
 #include "node/directory_check.h"
@@ -28,6 +30,8 @@ namespace {
 
 constexpr Duration kGracefulStopTimeout = 2s;
 constexpr Duration kDiskSampleInterval = 5s;
+// The main loop wakes each of them for a batch of responses.
+constexpr int kMaxNetworkThreadCount = 8;
 
 uint64_t sum_replica_file_sizes(const std::filesystem::path& directory) {
   uint64_t byte_count = 0;
@@ -144,10 +148,13 @@ Result<void> run_node_process(const NodeConfig& config) {
   set_max_block_cache_bytes(config.get_block_cache_bytes());
 
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_node_key(config));
-  const std::unique_ptr<Network> network =
-      create_threaded_network(loop, /*thread_count=*/0, [&](EventLoop& network_loop) {
+  const std::unique_ptr<Network> network = create_threaded_network(
+      loop, std::min(get_usable_core_count() - 1, kMaxNetworkThreadCount),
+      [&](EventLoop& network_loop) {
         return create_secure_network(network_loop, network_loop.get_network(), key, config.encrypt);
-      });
+      },
+      ThreadedStreams::kBulk,
+      [&loop, monitor = CpuLoadMonitor()]() mutable { return monitor.is_busy(loop.get_time()); });
   DelayedNetwork delayed_network(loop, *network);
 
   NodeEnvironment environment{

@@ -35,9 +35,9 @@ void FrameConnection::handle_bytes(std::string_view bytes) {
   if (!result) handle_parse_error(result.error());
 }
 
-// The decoder has its own parser, because it may outlive this connection.
+// The decoder takes the parser over, because it may outlive this connection.
 Stream::InputDecoder FrameConnection::create_input_decoder() {
-  return [this, parser = FrameParser(),
+  return [this, parser = std::exchange(parser_, {}),
           result = Result<void>()](std::string_view bytes) mutable -> std::function<void()> {
     if (!result) return nullptr;
     std::vector<Frame> frames;

@@ -22,6 +22,7 @@ enum class Queueing {
   // In the socket, for methods whose main cost is their transfer. That applies to all further input
   // of the connection, so they need one of their own.
   kBeforeReading,
+  // Nowhere. With Access::kNode, the connection also stays off the node's network threads.
   kNone,
 };
 

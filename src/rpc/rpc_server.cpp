@@ -153,6 +153,10 @@ struct RpcServer::State {
     if ((*registration)->queueing == Queueing::kBeforeReading && !origin.is_datagram()) {
       connections.at(origin.connection_id)->get_stream()->enable_scheduled_reads();
     }
+    if ((*registration)->queueing == Queueing::kNone &&
+        (*registration)->required_access == Access::kNode) {
+      connections.at(origin.connection_id)->get_stream()->pin_to_loop();
+    }
     RequestContext context{.payload = std::move(frame.payload),
                            .principal = {origin.access},
                            .connection_id = origin.connection_id,

@@ -39,7 +39,13 @@ class TlsStream final : public Stream, private Stream::Receiver {
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
   Access get_peer_access() const override { return peer_access_; }
   Duration get_handshake_duration() const override { return handshake_duration_; }
-  void detach_from_loop() override { transport_->detach_from_loop(); }
+  void set_receiving_paused(bool is_paused) override {
+    transport_->set_receiving_paused(is_paused);
+  }
+  void detach_from_loop() override {
+    backlog_delivery_.cancel();
+    transport_->detach_from_loop();
+  }
   void attach_to_loop(EventLoop& loop) override;
 
  private:

@@ -10,7 +10,7 @@
 #include "config/node_config.h"
 #include "config/text_file.h"
 #include "io/network/address.h"
-#include "io/process/memory_limit.h"
+#include "io/process/resource_limits.h"
 
 namespace quorumfs {
 namespace {

@@ -12,7 +12,7 @@ class DelayedNetwork::DelayedStream final : public Stream {
       : network_(network), transport_(std::move(transport)) {}
 
   void send(std::span<const Buffer> buffers) override {
-    if (network_.delay_ == 0ns && delayed_.empty()) return transport_->send(buffers);
+    if (!has_delay()) return transport_->send(buffers);
     const TimePoint now = network_.runtime_.get_time();
     for (const Buffer& buffer : buffers) {
       delayed_.push_back({now + network_.delay_, buffer});
@@ -21,6 +21,12 @@ class DelayedNetwork::DelayedStream final : public Stream {
     if (!timer_.is_scheduled()) send_due_buffers();
   }
 
+  void encode_and_send(std::span<Buffer> buffers, OutputEncoder encoder) override {
+    if (!has_delay()) return transport_->encode_and_send(buffers, encoder);
+    Stream::encode_and_send(buffers, encoder);
+  }
+
+  void pin_to_loop() override { transport_->pin_to_loop(); }
   void start_receiving(Receiver& receiver) override { transport_->start_receiving(receiver); }
   size_t get_queued_bytes() const override {
     return delayed_bytes_ + transport_->get_queued_bytes();
@@ -35,6 +41,8 @@ class DelayedNetwork::DelayedStream final : public Stream {
     TimePoint due_time;
     Buffer buffer;
   };
+
+  bool has_delay() const { return network_.delay_ != 0ns || !delayed_.empty(); }
 
   void send_due_buffers() {
     const TimePoint now = network_.runtime_.get_time();

@@ -35,7 +35,8 @@ class Stream {
     virtual ~Receiver() = default;
     // `bytes` is valid during the call only.
     virtual void handle_bytes(std::string_view bytes) = 0;
-    // For a stream that receives on another thread. By default, the decoder copies the bytes.
+    // For a stream that receives on another thread. It is called at most once, and the decoder
+    // gets all further bytes. By default, it copies them.
     virtual InputDecoder create_input_decoder() {
       return [this](std::string_view bytes) {
         return [this, copy = Buffer::copy_from(bytes)] { handle_bytes(copy.get_view()); };
@@ -65,8 +66,16 @@ class Stream {
   // The time between the opening of the transport and the end of its authentication.
   virtual Duration get_handshake_duration() const { return {}; }
 
-  // Move an accepted TCP or TLS stream, before start_receiving(), to another thread's loop. Each is
-  // called on the loop concerned. Between the calls, any thread may destroy the stream.
+  // Keeps the input and output on the caller's loop from now on, so that no other thread delays
+  // them.
+  virtual void pin_to_loop() {}
+
+  // Only TCP and TLS streams support the remaining methods.
+  // While it is paused, input stays in the socket, unless the connection has failed.
+  virtual void set_receiving_paused(bool is_paused) { QFS_CHECK(false); }
+  // Move the stream to another thread's loop. Each is called on the loop concerned, outside the
+  // calls of the receiver, and start_receiving() follows unless the receiver has had its last call.
+  // Between the two, any thread may destroy the stream.
   virtual void detach_from_loop() { QFS_CHECK(false); }
   virtual void attach_to_loop(EventLoop& loop) { QFS_CHECK(false); }
 };

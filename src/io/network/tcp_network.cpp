@@ -87,7 +87,14 @@ class TcpStream final : public Stream, private WorkItem {
   size_t get_queued_bytes() const override { return queued_bytes_; }
   std::string get_remote_address() const override { return format_socket_address(remote_address_); }
 
+  void set_receiving_paused(bool is_paused) override {
+    if (std::exchange(is_receiving_paused_, is_paused) == is_paused || receiver_ == nullptr) return;
+    WorkItem::cancel();
+    update_watch();
+  }
+
   void detach_from_loop() override {
+    WorkItem::cancel();
     watch_.reset();
     close_socket_.cancel();
   }
@@ -98,9 +105,12 @@ class TcpStream final : public Stream, private WorkItem {
   }
 
  private:
+  // epoll_ctl(2) reports the input that is ready, also to an edge-triggered watch.
   void update_watch() {
-    const uint32_t events = (receiver_ ? EPOLLIN : 0U) | (is_sending_blocked_ ? EPOLLOUT : 0U) |
-                            (has_scheduled_reads_ ? EPOLLET | EPOLLRDHUP : 0U);
+    const uint32_t input_events = EPOLLIN | (has_scheduled_reads_ ? EPOLLRDHUP : 0U);
+    const uint32_t events = (receiver_ && !is_receiving_paused_ ? input_events : 0U) |
+                            (is_sending_blocked_ ? EPOLLOUT : 0U) |
+                            (has_scheduled_reads_ ? EPOLLET : 0U);
     if (watch_) return watch_->set_events(events);
     watch_.emplace(*loop_, socket_->get_number(), events,
                    [this](uint32_t ready_events) { handle_events(ready_events); });
@@ -188,6 +198,7 @@ class TcpStream final : public Stream, private WorkItem {
   std::deque<Buffer> output_;
   size_t queued_bytes_ = 0;
   bool is_sending_blocked_ = false;
+  bool is_receiving_paused_ = false;
   bool has_scheduled_reads_ = false;
   bool has_input_ended_ = false;
   bool is_closed_ = false;
