@@ -83,6 +83,7 @@ toml::array make_toml_array(const std::vector<std::string>& values) {
 }
 
 Result<void> create_key_files(const std::filesystem::path& directory) {
+  QFS_RETURN_IF_ERROR(check_cryptographic_algorithms());
   const Result<void> created = write_key_file(directory / "node.key", generate_node_key());
   if (!has_error(created, ErrorCode::kAlreadyExists)) QFS_RETURN_IF_ERROR(created);
   QFS_ASSIGN_OR_RETURN(const ClusterKey node_key, read_key_file(directory / "node.key"));

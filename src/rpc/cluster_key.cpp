@@ -1,12 +1,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <openssl/err.h>
 #include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
+#include "common/memory_headroom.h"
 #include "io/process/descriptor.h"
 #include "rpc/secure_network.h"
 
@@ -18,7 +20,26 @@ constexpr const char* kNodeKeyTag = "quorumfs-node-key-v1";
 constexpr const char* kClientKeyTag = "quorumfs-client-key-v1";
 constexpr size_t kMaxKeyFileBytes = 256;
 
+template <auto fetch_algorithm, auto free_algorithm>
+Result<void> check_algorithm(const char* name) {
+  auto* algorithm = fetch_algorithm(nullptr, name, nullptr);
+  free_algorithm(algorithm);
+  if (algorithm != nullptr) return {};
+  ERR_clear_error();
+  return make_error(ErrorCode::kNotSupported,
+                    "OpenSSL does not provide {}. Activate its default provider in openssl.cnf, "
+                    "without fips=yes, or set OPENSSL_CONF=/dev/null",
+                    name);
+}
+
 }  // namespace
+
+Result<void> check_cryptographic_algorithms() {
+  check_heap_headroom();
+  QFS_RETURN_IF_ERROR((check_algorithm<EVP_MD_fetch, EVP_MD_free>("SHA256")));
+  QFS_RETURN_IF_ERROR((check_algorithm<EVP_CIPHER_fetch, EVP_CIPHER_free>("AES-128-GCM")));
+  return check_algorithm<EVP_KEYEXCH_fetch, EVP_KEYEXCH_free>("X25519");
+}
 
 Secret derive_secret(const Secret& secret, std::string_view label) {
   Secret derived{};
@@ -52,6 +73,7 @@ Result<void> write_key_file(const std::string& path, const ClusterKey& key) {
 }
 
 Result<ClusterKey> read_key_file(const std::string& path) {
+  QFS_RETURN_IF_ERROR(check_cryptographic_algorithms());
   QFS_ASSIGN_OR_RETURN(const Descriptor file, Descriptor::open_path(path, O_RDONLY));
   struct stat status{};
   std::string text(kMaxKeyFileBytes, '\0');

@@ -18,6 +18,9 @@ struct ClusterKey {
   Secret secret{};
 };
 
+// The other functions here require this, and read_key_file() calls it.
+// Errors: kNotSupported if OpenSSL's configuration lacks an algorithm.
+Result<void> check_cryptographic_algorithms();
 // Returns the HMAC-SHA256 of `label`, keyed with `secret`.
 Secret derive_secret(const Secret& secret, std::string_view label);
 ClusterKey generate_node_key();

@@ -242,3 +242,23 @@ for _ in range(5):
     os.open(os.devnull, os.O_RDONLY)
 """
     run_python_program(cluster, program)
+
+
+@pytest.mark.parametrize("sections", [
+    "providers = providers\n[providers]\nlegacy = legacy\n[legacy]\nactivate = 1\n",
+    "alg_section = algorithms\n[algorithms]\ndefault_properties = fips=yes\n",
+], ids=["legacy", "fips"])
+def test_unsuitable_openssl_configuration_is_named(shared_cluster, tmp_path, sections):
+    program = """
+import os, sys
+os.environ["OPENSSL_CONF"] = sys.argv[1]
+import quorumfs
+try:
+    quorumfs.FileSystem()
+except OSError as error:
+    assert "OpenSSL does not provide SHA256" in str(error), error
+else:
+    sys.exit("the client started")
+"""
+    (tmp_path / "openssl.cnf").write_text("openssl_conf = init\n[init]\n" + sections)
+    run_python_program(shared_cluster, program, tmp_path / "openssl.cnf")
