@@ -43,6 +43,7 @@ The options for a design, their measurements, and the choice.
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
 - [Keeping repair from spreading corruption](decisions/parity-verification.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
+- [Rack maintenance](decisions/rack-maintenance.md)
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)
 - [Replacing a slow leader](decisions/raft-slow-leader.md)
 - [Read leases](decisions/read-leases.md)

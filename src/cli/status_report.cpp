@@ -65,6 +65,7 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"is_slow", observation.is_slow},
           {"slow_causes", slow_causes},
           {"is_draining", node.is_draining()},
+          {"is_in_maintenance", node.is_in_maintenance()},
           {"is_full", node.is_full()},
           {"round_trip_ms", to_milliseconds(observation.round_trip)},
           {"disk_latency_ms", to_milliseconds(observation.disk_latency)},
@@ -326,6 +327,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"epoch", map->epoch()},
       {"are_partitions_suspended", map->are_partitions_suspended()},
       {"backup_retention_seconds", map->backup_retention().duration_seconds()},
+      {"maintenance", nullptr},
       {"is_healthy", nullptr},
       {"is_writable", space_problems.empty() && count_writable_nodes(nodes) >= kWriteQuorum &&
                           are_partitions_writable(cluster.view, observations)},
@@ -342,6 +344,14 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
   if (!space_problems.empty() || count_writable_nodes(nodes) < kWriteQuorum)
     report["capacity"]["writable_bytes"] = 0U;
   report["problems"] = list_problems(report);
+  if (const proto::RackMaintenance& record = map->rack_maintenance(); !record.rack().empty()) {
+    report["maintenance"] = {{"rack", record.rack()},
+                             {"remaining_seconds", record.remaining_ms() / 1000}};
+    report["problems"].insert(
+        report["problems"].begin(),
+        fmt::format("rack '{}' is in maintenance for {:.1f} more hours", record.rack(),
+                    to_seconds(record.remaining_ms() * 1ms) / 3600));
+  }
   if (is_repair_pending(map->namespace_repair())) {
     report["problems"].insert(
         report["problems"].begin(),

@@ -78,6 +78,10 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
   return candidates;
 }
 
+bool is_out_of_service(const proto::NodeRecord& node) {
+  return node.is_draining() || node.is_in_maintenance();
+}
+
 Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
   if (request.may_use_reserve ? node.is_reserve_exhausted()
                               : node.is_full() || request.full_nodes.contains(node.node_id())) {
@@ -88,7 +92,7 @@ Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
     return Tier::kUnreachable;
   }
   if (node.state() != proto::NODE_STATE_UP) return Tier::kDown;
-  return node.is_draining() ? Tier::kDraining : Tier::kWritable;
+  return is_out_of_service(node) ? Tier::kDraining : Tier::kWritable;
 }
 
 // Without a full node, SpaceLimits::max_node_bytes bounds what absent nodes miss.
@@ -153,13 +157,14 @@ Selection select_members(std::vector<Candidate> sorted_candidates, int stall_rac
 }  // namespace
 
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
-  return node.has_storage_role() && node.state() == proto::NODE_STATE_UP && !node.is_draining() &&
+  return node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
+         !is_out_of_service(node) &&
          !(may_use_reserve ? node.is_reserve_exhausted() : node.is_full());
 }
 
 bool can_receive_fragment(const proto::NodeRecord& node, RelocationOptions options) {
   return node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
-         (options.may_be_draining || !node.is_draining()) &&
+         (options.may_be_draining || !is_out_of_service(node)) &&
          (options.is_backfill || !node.is_repair_space_exhausted()) && !node.is_reserve_exhausted();
 }
 

@@ -24,6 +24,8 @@ struct Feature {
   FeatureVersion version;
 };
 
+inline constexpr Feature kRackMaintenanceFeature{"the maintenance of a rack", 2};
+
 inline constexpr Feature kBatchRemovalFeature{"the removal of entries in batches", 2};
 inline constexpr Feature kVolumesFeature{"volumes", 2};
 

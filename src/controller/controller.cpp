@@ -77,6 +77,13 @@ bool Controller::apply_change(proto::MapChange& change) {
     node.set_modified_version(map_.version());
     put_node_record(map_, std::move(node));
   }
+  if (change.has_rack_maintenance()) *map_.mutable_rack_maintenance() = change.rack_maintenance();
+  for (proto::NodeRecord& node : *map_.mutable_nodes()) {
+    const bool is_in_maintenance =
+        !node.rack().empty() && node.rack() == map_.rack_maintenance().rack();
+    if (node.is_in_maintenance() != is_in_maintenance) node.set_modified_version(map_.version());
+    node.set_is_in_maintenance(is_in_maintenance);
+  }
   for (proto::GroupRecord& group : *change.mutable_groups()) {
     group.set_modified_version(map_.version());
     replace_group_record(map_, std::move(group));
@@ -104,6 +111,11 @@ void Controller::log_change(const proto::MapChange& change) const {
     QFS_LOG_INFO("{} has {} members, joining_node_id={:016x} leaving_node_id={:016x}",
                  get_group_name(group.group_id()), group.member_ids_size(), group.joining_node_id(),
                  group.leaving_node_id());
+  }
+  if (const std::string& rack = change.rack_maintenance().rack();
+      change.has_rack_maintenance() && rack != map_.rack_maintenance().rack()) {
+    QFS_LOG_INFO("rack '{}' is in {}", rack.empty() ? map_.rack_maintenance().rack() : rack,
+                 rack.empty() ? "service" : "maintenance");
   }
   if (change.cluster_version() != 0) {
     QFS_LOG_INFO("finalized the upgrade to feature version {}", change.cluster_version());

@@ -4,6 +4,7 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "controller/joining_node_probe.h"
+#include "controller/maintenance_planning.h"
 #include "controller/node_administration.h"
 #include "controller/replica_mover.h"
 #include "controller/replica_placement.h"
@@ -64,13 +65,14 @@ Task<Result<proto::MapVersionResponse>> change_current_map(Replica& replica, Con
   co_return response;
 }
 
-Task<Result<proto::MapVersionResponse>> handle_drain_node(Replica& replica, Controller& controller,
-                                                          proto::DrainNodeRequest request,
-                                                          RequestContext context) {
+template <auto plan_change, typename Request>
+Task<Result<proto::MapVersionResponse>> handle_map_request(Replica& replica, Controller& controller,
+                                                           Request request,
+                                                           RequestContext context) {
   co_return co_await change_current_map(
       replica, controller,
       [&](const proto::ClusterMap& map, proto::MapChange& change) {
-        return plan_drain(map, request, change);
+        return plan_change(map, request, change);
       },
       context.deadline);
 }
@@ -106,17 +108,6 @@ Task<Result<proto::MapVersionResponse>> handle_replace_down_voters(ControllerOpt
         return {};
       },
       deadline);
-}
-
-Task<Result<proto::MapVersionResponse>> handle_retain_data(Replica& replica, Controller& controller,
-                                                           proto::RetainDataRequest request,
-                                                           RequestContext context) {
-  co_return co_await change_current_map(
-      replica, controller,
-      [&](const proto::ClusterMap& map, proto::MapChange& change) {
-        return plan_retention(map, request, change);
-      },
-      context.deadline);
 }
 
 Task<Result<proto::MapVersionResponse>> handle_finalize_upgrade(
@@ -211,7 +202,10 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
         return handle_heartbeat(clone_detector, controller, std::move(request));
       });
   group_host.register_handler<Controller>(kRaiseEpoch, &handle_raise_epoch);
-  group_host.register_handler<Controller>(kDrainNode, &handle_drain_node);
+  group_host.register_handler<Controller>(kDrainNode,
+                                          &handle_map_request<plan_drain, proto::DrainNodeRequest>);
+  group_host.register_handler<Controller>(
+      kSetRackMaintenance, &handle_map_request<plan_rack_maintenance, proto::RackMaintenance>);
   group_host.register_handler<Controller>(
       kRemoveNode,
       [this](Replica& replica, Controller& controller, auto request, RequestContext context) {
@@ -223,7 +217,8 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
       [this](Replica& replica, Controller& controller, auto, RequestContext context) {
         return handle_replace_down_voters(options_, replica, controller, context.deadline);
       });
-  group_host.register_handler<Controller>(kRetainData, &handle_retain_data);
+  group_host.register_handler<Controller>(
+      kRetainData, &handle_map_request<plan_retention, proto::RetainDataRequest>);
   group_host.register_handler<Controller>(kGetDeletionConstraints,
                                           &handle_get_deletion_constraints);
   group_host.register_handler<Controller>(
@@ -254,6 +249,7 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
   NodeMonitor& monitor = controller.get_monitor();
   MapGauges gauges(runtime_.get_metrics());
   TimePoint retention_step_start_time = runtime_.get_time();
+  TimePoint maintenance_step_start_time = runtime_.get_time();
   const auto plan_change = [&](const proto::ClusterMap& map,
                                proto::MapChange& change) -> Result<void> {
     const TimePoint now = runtime_.get_time();
@@ -270,6 +266,7 @@ Task<void> ControllerService::monitor_nodes(Controller& controller) {
       change.set_epoch(map.epoch() + 1);
     }
     plan_retention_clock(map, now, retention_step_start_time, change);
+    plan_maintenance_clock(map, now, maintenance_step_start_time, change);
     // A version above 1 tells `cluster bootstrap` that it has nothing left to do.
     if (map.version() == 1) change.set_base_version(1);
     return {};

@@ -51,7 +51,7 @@ Result<void> validate_node_record(const proto::NodeRecord& node) {
 void NodeMonitor::observe_map(const proto::ClusterMap& map, TimePoint now) {
   absl::btree_map<NodeId, TimePoint> down_times;
   for (const proto::NodeRecord& node : map.nodes()) {
-    if (node.state() != proto::NODE_STATE_DOWN) continue;
+    if (node.state() != proto::NODE_STATE_DOWN || node.is_in_maintenance()) continue;
     const auto found = down_times_.find(node.node_id());
     down_times[node.node_id()] = found == down_times_.end() ? now : found->second;
   }
@@ -133,8 +133,8 @@ proto::NodeRecord NodeMonitor::derive_record(const proto::ClusterMap& map,
   if (report == nullptr && listening_time_ < options_.down_timeout) return derived;
   if (current.state() == proto::NODE_STATE_UP) derived.set_state(proto::NODE_STATE_DOWN);
   const auto down_time = down_times_.find(current.node_id());
-  if (down_time != down_times_.end() &&
-      (now - down_time->second >= options_.dead_timeout || is_address_taken(map, current))) {
+  if ((down_time != down_times_.end() && now - down_time->second >= options_.dead_timeout) ||
+      (current.state() == proto::NODE_STATE_DOWN && is_address_taken(map, current))) {
     derived.set_state(proto::NODE_STATE_DEAD);
   }
   return derived;

@@ -23,7 +23,8 @@ bool can_keep_replica(const proto::NodeRecord* node) {
 }
 
 bool can_receive_replica(const proto::NodeRecord* node) {
-  return can_keep_replica(node) && node->state() == proto::NODE_STATE_UP;
+  return can_keep_replica(node) && !node->is_in_maintenance() &&
+         node->state() == proto::NODE_STATE_UP;
 }
 
 // A group without a majority cannot finish a move, so the limits on moves ignore it. It still gets
@@ -269,7 +270,8 @@ std::vector<proto::GroupRecord> plan_down_node_replacements(
     proto::ClusterMap map, const ControllerOptions& options,
     const std::set<NodeId>& unreachable_node_ids) {
   for (proto::NodeRecord& node : *map.mutable_nodes()) {
-    if (node.state() == proto::NODE_STATE_DOWN) node.set_state(proto::NODE_STATE_DEAD);
+    if (node.state() == proto::NODE_STATE_DOWN && !node.is_in_maintenance())
+      node.set_state(proto::NODE_STATE_DEAD);
   }
   return plan_replica_moves(map, options, unreachable_node_ids);
 }

@@ -28,6 +28,11 @@ inline constexpr GroupMethod<proto::RemoveNodeRequest, proto::MapVersionResponse
 // `max_replica_moves` at a time. Repeat it to start the remaining moves.
 inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kReplaceDownVoters{
     {612, "replace_down_voters", Access::kClient}, Routing::kLeader};
+// Starts or extends a maintenance. A `remaining_ms` of 0 ends it.
+// Errors: kNotFound; kInvalidArgument; kNotSupported; kBusy (another rack is in maintenance, or
+// other nodes have failed); kNotPermitted (the layout needs the rack).
+inline constexpr GroupMethod<proto::RackMaintenance, proto::MapVersionResponse> kSetRackMaintenance{
+    {690, "set_rack_maintenance", Access::kNode}, Routing::kLeader};
 // Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
 inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage{
     {604, "get_cluster_usage", Access::kClient}, Routing::kLeader};

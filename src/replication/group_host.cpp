@@ -51,6 +51,8 @@ class GroupHost::State {
                                                              RequestContext context);
   void send_batches_to_leaders();
   void balance_leaders();
+  bool is_in_maintenance(NodeId node_id) const;
+  void transfer_leaders_out_of_rack();
   void update_gauges();
 
   // The number of groups that each peer leads, as it last reported.
@@ -142,6 +144,7 @@ Task<void> GroupHost::State::run_housekeeping() {
     co_await runtime.sleep_for(runtime.add_jitter(kHousekeepingInterval));
     snapshot_server.drop_expired_snapshots();
     slow_journals.erase_expired_reports(runtime.get_time());
+    if (is_in_maintenance(environment.node_id)) transfer_leaders_out_of_rack();
     if (environment.options.is_leader_balancing_enabled) balance_leaders();
   }
 }
@@ -170,6 +173,22 @@ void GroupHost::State::send_batches_to_leaders() {
   }
 }
 
+bool GroupHost::State::is_in_maintenance(NodeId node_id) const {
+  const proto::NodeRecord* node = environment.cluster_view.find_node(node_id);
+  return node != nullptr && node->is_in_maintenance();
+}
+
+void GroupHost::State::transfer_leaders_out_of_rack() {
+  for (const auto& [group_id, replica] : replicas.get_replicas()) {
+    if (!replica->is_leader()) continue;
+    for (const NodeId node_id : replica->get_consensus().get_leader()->get_transfer_targets()) {
+      if (is_in_maintenance(node_id)) continue;
+      replica->update_consensus().get_leader()->start_transfer(node_id);
+      break;
+    }
+  }
+}
+
 // Moves one leadership to the peer that leads the fewest groups, if that is at least two fewer.
 void GroupHost::State::balance_leaders() {
   if (batcher.get_leader_count() < 2) return;
@@ -181,7 +200,9 @@ void GroupHost::State::balance_leaders() {
     if (leader == nullptr || !replica->is_leader() || leader->is_group_slow()) continue;
     for (const NodeId node_id : leader->get_transfer_targets()) {
       const auto count = leader_counts_.find(node_id);
-      if (count == leader_counts_.end() || count->second >= lowest_count) continue;
+      if (count == leader_counts_.end() || count->second >= lowest_count ||
+          is_in_maintenance(node_id))
+        continue;
       lowest_count = count->second;
       moved_replica = replica.get();
       target_id = node_id;

@@ -1,8 +1,8 @@
+#include "admin/segment_closure.h"
 #include "cli/cluster_command.h"
 #include "cluster/map_records.h"
 #include "controller/node_administration.h"
 #include "protocol/controller_methods.h"
-#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kProgressInterval = 5s;
-// Lets the clients rotate their segments by themselves.
-constexpr Duration kRotationDelay = 2s;
 
 class AdminDrainCommand final : public ClusterCommand {
   void add_command_options(CLI::App& app) override {
@@ -36,23 +34,9 @@ class AdminDrainCommand final : public ClusterCommand {
     if (is_cancelling_ || returns_at_once_) co_return {};
 
     TaskScope scope(cluster.loop);
+    // A location is dropped only after its segment has closed.
     scope.spawn(close_segments(cluster));
     co_return co_await wait_until_drained(cluster);
-  }
-
-  // A location is dropped only after its segment has closed. If this fails, that happens with the
-  // next periodic epoch.
-  static Task<void> close_segments(ClusterConnection& cluster) {
-    const Result<proto::RaiseEpochResponse> raised = co_await cluster.group_client.call(
-        kControllerGroupId, kRaiseEpoch, {}, cluster.get_deadline(kRequestTimeout));
-    if (!raised) co_return;
-    co_await cluster.loop.sleep_for(kRotationDelay);
-    proto::RaiseCommitWatermarkRequest request;
-    request.set_epoch(raised->epoch());
-    for (PartitionId id = 0; id < cluster.view.get_map()->partition_count(); ++id) {
-      std::ignore = co_await cluster.group_client.call(id, kRaiseCommitWatermark, request,
-                                                       cluster.get_deadline(kRequestTimeout));
-    }
   }
 
   Task<Result<void>> wait_until_drained(ClusterConnection& cluster) {

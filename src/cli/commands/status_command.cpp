@@ -26,7 +26,7 @@ std::string format_node_state(const Json& node) {
   std::string state = node["state"];
   if (state == "up" && !node["is_responding"]) state += ",unresponsive";
   for (const Json& cause : node["slow_causes"]) state += ",slow-" + cause.get<std::string>();
-  for (const std::string flag : {"draining", "full"}) {
+  for (const std::string flag : {"draining", "in_maintenance", "full"}) {
     if (node["is_" + flag]) state += "," + flag;
   }
   if (node["failed_disk_count"] != 0) state += ",disk-failed";

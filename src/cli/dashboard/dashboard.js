@@ -70,7 +70,7 @@ function classifyNode(node) {
   if (node.state === 'dead') return 'dead';
   if (node.state === 'down' || !node.is_responding) return 'down';
   if (node.is_slow) return 'slow';
-  return node.is_full || node.is_draining || node.failed_disk_count > 0 ? 'other' : 'up';
+  return node.is_full || node.is_draining || node.is_in_maintenance || node.failed_disk_count > 0 ? 'other' : 'up';
 }
 
 // Returns `names` without the leading and trailing words that all of them share, if any is long.

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "maintenance/health/missing_data.h"
+#include "maintenance/health/rack_segments.h"
 
 namespace quorumfs {
 
@@ -116,7 +117,11 @@ Status StatusReporter::compute_status(const proto::GetMaintenanceStatusRequest& 
   status.set_segment_count(context_.table.get_header().segment_count());
   status.set_closed_epoch(epochs_.get_closed_epoch());
   status.set_unreachable_fragment_count(nodes_.get_unreachable_fragment_count());
-  status.set_misplaced_segment_count(racks_.get_misplaced_segment_count());
+  status.set_misplaced_segment_count(racks_.get_misplaced_segments().size());
+  if (!request.rack().empty()) {
+    *status.mutable_rack_segments() =
+        count_rack_segments(context_, segments_, racks_, request.rack());
+  }
   *status.mutable_admission() = admission_;
   for (const auto& [segment_id, segment] : segments_.get_tracked_segments()) {
     add_segment(segment.health, now, status);

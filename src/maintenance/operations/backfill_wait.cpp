@@ -31,7 +31,7 @@ class BackfillWait {
                std::function<void(const BackfillProgress&)> report_progress)
       : group_client_(group_client), view_(view), report_progress_(std::move(report_progress)) {}
 
-  Task<bool> run() {
+  Task<void> run() {
     co_await wait_for_lease_migration();
     // A segment or group that was complete early in a long wait may have lost a node since.
     std::shared_ptr<const proto::ClusterMap> map;
@@ -44,7 +44,6 @@ class BackfillWait {
         report_progress_(progress_);
       });
     } while (has_lost_node(*map, view_));
-    co_return true;
   }
 
   const BackfillProgress& get_progress() const { return progress_; }
@@ -102,7 +101,18 @@ Task<Result<void>> wait_for_backfill(GroupClient& group_client, ClusterView& clu
                                      Deadline deadline,
                                      std::function<void(const BackfillProgress&)> report_progress) {
   BackfillWait wait(group_client, cluster_view, std::move(report_progress));
-  if (co_await run_with_deadline(wait.run(), deadline)) co_return Result<void>();
+  Runtime& runtime = Runtime::get_current();
+  TaskScope scope(runtime);
+  scope.spawn(wait.run());
+  while (runtime.get_time() < deadline) {
+    if (const std::string& rack = cluster_view.get_map()->rack_maintenance().rack();
+        !rack.empty()) {
+      co_return make_error(ErrorCode::kBusy, "rack '{}' is in maintenance", rack);
+    }
+    const bool is_finished =
+        co_await scope.join(std::min(deadline, runtime.get_time() + kMaxPollInterval));
+    if (is_finished) co_return Result<void>();
+  }
   co_return make_error(ErrorCode::kDeadlineExceeded,
                        "backfill is incomplete, with {} known segments left; {}",
                        wait.get_progress().remaining_segment_count, wait.get_progress().reason);

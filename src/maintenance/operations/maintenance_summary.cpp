@@ -54,6 +54,10 @@ void add_status(const Status& status, Status& total) {
   total.set_unreachable_fragment_count(total.unreachable_fragment_count() +
                                        status.unreachable_fragment_count());
   total.mutable_blocked_inode_ids()->MergeFrom(status.blocked_inode_ids());
+  proto::RackSegmentCounts& counts = *total.mutable_rack_segments();
+  counts.set_unsealed_count(counts.unsealed_count() + status.rack_segments().unsealed_count());
+  counts.set_damaged_count(counts.damaged_count() + status.rack_segments().damaged_count());
+  counts.set_misplaced_count(counts.misplaced_count() + status.rack_segments().misplaced_count());
   proto::RetentionUsage& usage = *total.mutable_retention_usage();
   usage.set_retained_bytes(usage.retained_bytes() + status.retention_usage().retained_bytes());
   // A holder has one element per partition.

@@ -15,7 +15,7 @@ class RackBalancer {
   RackBalancer(const LeaderContext& context, SegmentMonitor& monitor);
   ~RackBalancer();
 
-  size_t get_misplaced_segment_count() const { return misplaced_segments_.size(); }
+  const std::set<SegmentId>& get_misplaced_segments() const { return misplaced_segments_; }
 
  private:
   void classify_segment(SegmentId segment_id);

@@ -224,6 +224,11 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
     // Moving copies the whole fragment, so a node that makes progress gets longer.
     return !check.record.is_sealed() && age >= 2 * delay;
   }
+  if (const proto::NodeRecord* node = context_.view.find_node(fragment.node_id);
+      node != nullptr && node->is_in_maintenance() && check.record.is_sealed() &&
+      !fragment.has_node_answered) {
+    return check.lowest_shard_count < kWriteQuorum;
+  }
   if (check.is_awaited && age >= kAwaitedRelocationDelay) return true;
   if (fragment.rebuild_error && (fragment.rebuild_error->code == ErrorCode::kNoSpace ||
                                  fragment.rebuild_error->code == ErrorCode::kIoError)) {

@@ -19,6 +19,8 @@ from typing import Any
 
 from .network import get_client_group, get_node_group
 
+RACK = "rack.0"
+RACK_NODES = [0, 1]
 FIRST_PORT = 21000
 ROOT = "history"
 _SETTINGS = {
@@ -94,6 +96,7 @@ class Cluster:
         host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
         (self.directory / "hosts").write_text("".join(
             f"{host}:{FIRST_PORT + node} name=node.{node} "
+            f"{f'rack={RACK} ' if node in RACK_NODES else ''}"
             f"directories={','.join(map(str, self.get_disk_directories(node)))}\n"
             for node in range(self.node_count)
         ))

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import Cluster, ClusterError, find_faketime_library, wait_until
+from .cluster import RACK, RACK_NODES, Cluster, ClusterError, find_faketime_library, wait_until
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
 from .overload import BUSY_CLIENTS, MANY_CLIENTS, OfferedLoad, Overload, has_enough_cores
@@ -73,6 +73,7 @@ class FaultInjector:
             "gc": self._run_reclamation,
             "backup": self._back_up_metadata,
             "drain": self._drain_node,
+            "rack_maintenance": self._maintain_rack,
         }
         if self._cluster.disk_count > 1:
             scenarios["absent_disks"] = self._start_nodes_without_disks
@@ -329,6 +330,16 @@ class FaultInjector:
         with self._record_fault("drain", []):
             self._cluster.run_command("admin", "drain", name)
             self._cluster.run_command("admin", "drain", name, "--cancel")
+
+    def _maintain_rack(self) -> None:
+        if self._cluster.get_status()["cluster_version"] == 1:
+            self._upgrade_cluster()
+        self._cluster.run_command("backfill", "wait")
+        with self._record_fault("drain", []):
+            self._cluster.run_command("admin", "maintenance", "start", RACK)
+        with self._record_fault("kill", RACK_NODES), self._stop_nodes(RACK_NODES):
+            self._hold_fault()
+        self._cluster.run_command("admin", "maintenance", "end", RACK)
 
     def _jump_clocks(self) -> None:
         """Moves wall clocks forward, by less than the retention of replaced files, and back."""
