@@ -60,6 +60,8 @@ def parse_arguments() -> argparse.Namespace:
                             help=description, metavar="N")
     parser.add_argument("--step-percent", type=int, choices=(10, 20, 25, 50, 100),
                         default=Plan.step_percent, help="the ramp's step, relative to the night")
+    parser.add_argument("--mounts", type=int, choices=range(101), default=1, metavar="N",
+                        help="FUSE mounts per generator, each with the load of one more client")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE",
                         help="a configuration value, which setup stores")
     arguments = parser.parse_args()
@@ -73,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
 def create_local_host(arguments: argparse.Namespace) -> LocalHost:
     plan = Plan(read_hosts(arguments.hosts), arguments.rate_per_node, arguments.clients_per_node,
                 arguments.peak_percent, arguments.phase_seconds, arguments.partitions,
-                tuple(arguments.set), arguments.step_percent)
+                tuple(arguments.set), arguments.step_percent, arguments.mounts)
     hosts = [host for host in plan.hosts
              if host.name == arguments.name or "prepare" in arguments.steps]
     if not hosts:

@@ -116,7 +116,10 @@ def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fl
     assert verdict == "**incomplete**: generator0 read nothing back"
 
     fleet.names.append("generator0")
-    _, measurement, verdict = get_row(fleet.run_steps("verify"), "Nothing lost")
+    output = fleet.run_steps("verify")
+    assert float(get_row(output, "p99 through mounts")[1].split()[0]) > 0
+    assert "/s of 160/s" in get_row(output, "The night's rate is sustained again")[1]
+    _, measurement, verdict = get_row(output, "Nothing lost")
     assert verdict == "met" and "6 nodes down" in measurement
     plot = ElementTree.parse(fleet.directory / "fleet-results/night-1.svg").getroot()
     assert {"start", "healthy", "slow", "cleanup", "losses"} <= set(plot.itertext())

@@ -159,7 +159,7 @@ def merge_reports(local_host: LocalHost, result: StepResult) -> None:
     """Replace the generators' reports with the merged ones, without the buckets of each second."""
     reports = [record.values.pop("reports", {}) for record in result.records.values()]
     for name in sorted({name for host_reports in reports for name in host_reports}):
-        phases = result.plan.get_phases(result.step) if name == "load" else []
+        phases = result.plan.get_phases(result.step) if name in ("load", "mounts") else []
         with tempfile.TemporaryDirectory(dir=local_host.directory) as directory:
             for index, host_reports in enumerate(reports):
                 if name in host_reports:

@@ -6,6 +6,7 @@ import math
 import shutil
 import threading
 import time
+from pathlib import Path
 
 from fleet.barriers import BarrierClient, Release, compute_step_id
 from fleet.local_host import BenchProcess, LocalHost, get_last_line
@@ -34,6 +35,15 @@ def get_load_arguments(local_host: LocalHost, step: str, names: list[str]) -> li
     for phase in phases[1:]:
         arguments += ["--rate-step", phase.begin_second, phase.rate / len(names)]
     return arguments
+
+
+def get_mount_arguments(local_host: LocalHost, step: str, mount_points: list[Path]) -> list[object]:
+    plan = local_host.plan
+    return ["night", "--root", NIGHT_ROOT, "--directories", plan.get_directory_count(),
+            "--no-mkdir", "--clients", len(mount_points), "--threads", 1,
+            "--rate", plan.get_rate() / plan.get_client_count() * len(mount_points),
+            "--duration", plan.get_phases(step)[-1].end_second,
+            *(f"--mount={mount_point}" for mount_point in mount_points)]
 
 
 def get_cleanup_arguments(local_host: LocalHost, names: list[str]) -> list[object]:
@@ -67,6 +77,10 @@ def run_load(local_host: LocalHost, client: BarrierClient, step: str, release: R
         names = find_unreachable_nodes(local_host.plan.get_hosts(*NODE_ROLES))
         client.send_message(values={"unreachable_names": names})
     with contextlib.ExitStack() as stack:
+        if scenarios and local_host.plan.mount_count:
+            scenarios["mounts"] = get_mount_arguments(local_host, step, [
+                stack.enter_context(local_host.mount_file_system(index))
+                for index in range(local_host.plan.mount_count)])
         processes = {}
         for name, arguments in scenarios.items():
             unique_name = f"{step}-{name}-{release.time:.0f}"

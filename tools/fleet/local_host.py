@@ -1,10 +1,12 @@
 """The files and quorumfs processes of this host."""
 
+import contextlib
 import os
 import select
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -58,6 +60,8 @@ class LocalHost:
         """Stop the node, delete all data and write the configuration."""
         key = self.key_path.read_bytes()
         self.stop_node()
+        for mount_point in filter(os.path.ismount, self.directory.glob("mnt*")):
+            raise FleetError(f"{mount_point} is still mounted; unmount it")
         if self.directory.exists():
             shutil.rmtree(self.directory)
         (self.directory / "site").mkdir(parents=True)
@@ -83,6 +87,17 @@ class LocalHost:
                 [str(self.binary), "node", *map(str, self.get_config_arguments())],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
         (self.directory / "node.pid").write_text(str(process.pid))
+
+    @contextlib.contextmanager
+    def mount_file_system(self, index: int) -> Iterator[Path]:
+        mount_point = self.directory / f"mnt{index}"
+        mount_point.mkdir(exist_ok=True)
+        self.run_quorumfs("mount", mount_point, *self.get_config_arguments(),
+                          "--log-file", self.get_log_path())
+        try:
+            yield mount_point
+        finally:
+            subprocess.run(["fusermount3", "-u", "-z", mount_point], check=False)
 
     def find_node_pid(self) -> int | None:
         try:

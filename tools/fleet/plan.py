@@ -90,6 +90,8 @@ class Plan:
     settings: tuple[str, ...]
     # A divisor of 100, so that the ramp has a step at TARGET_PEAK_PERCENT.
     step_percent: int = 20
+    # Of each generator. Each has the rate of one client, in addition to the clients.
+    mount_count: int = 0
 
     def get_hosts(self, *roles: str) -> list[Host]:
         return [host for host in self.hosts if host.role in roles]
@@ -127,6 +129,7 @@ class Plan:
             entries = [("start", 0.5, 100)] + [
                 (f"{percent}%", 1 if percent == TARGET_PEAK_PERCENT else 0.4, percent)
                 for percent in range(100, self.peak_percent + 1, self.step_percent)]
+            entries += [("recovery", 0.5, 100), ("recovered", 0.5, 100)]
         phases: list[Phase] = []
         for name, relative_duration, percent in entries:
             begin_second = phases[-1].end_second if phases else 0
@@ -146,5 +149,6 @@ class Plan:
         return (f"Hosts: {host_counts}. {self.get_partition_count()} partitions. "
                 f"Settings: {', '.join(self.settings) or 'default'}.\n"
                 f"{self.get_client_count():,} clients, {self.get_rate():,.0f} writes/s, "
+                f"{self.mount_count * len(self.get_hosts('generator')):,} further mounts, "
                 f"{self.get_directory_count():,} directories, {self.get_delete_count():,} deletes "
                 f"under {self.get_writer_count():,} writers.")

@@ -82,15 +82,15 @@ class StepResult:
         return {name: samples[-1] for name in self.down_names if name in self.records
                 if (samples := self.records[name].get_samples("process_cpu_seconds_total"))}
 
-    def get_latency(self, phase: Phase, operation: str, key: str) -> float:
-        operations = self.reports["load"]["summary"][phase.name]["operations"]
+    def get_latency(self, phase: Phase, operation: str, key: str, report: str = "load") -> float:
+        operations = self.reports[report]["summary"][phase.name]["operations"]
         return float(operations[operation]["latency"][key]) if operation in operations else 0
 
     def get_statistics(self, operations: tuple[str, ...],
                        phase: Phase | None = None) -> list[Report]:
         """Return the statistics of `operations` for each second of `phase`, or of the step."""
         seconds = slice(phase.begin_second, phase.end_second) if phase else slice(None)
-        return [statistics for name in ("load", "cleanup") if name in self.reports
+        return [statistics for name in ("load", "mounts", "cleanup") if name in self.reports
                 for interval in self.reports[name]["intervals"][seconds]
                 for operation, statistics in interval["operations"].items()
                 if operation in operations]

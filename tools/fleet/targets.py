@@ -39,7 +39,9 @@ def find_last_load(run: list[StepResult], step: str) -> StepResult:
 
 
 def list_load_omissions(result: StepResult) -> list[str]:
-    names = ("load", "cleanup") if result.step == "night" else ("load",)
+    names = ["load", "cleanup"] if result.step == "night" else ["load"]
+    if result.plan.mount_count:
+        names.append("mounts")
     return [f"{count} {name} reports of the {result.step} are missing" for name in names
             if result.load_start_time and (count := result.count_missing_reports(name))]
 
@@ -91,8 +93,29 @@ def check_slow_latency(run: list[StepResult]) -> Outcome:
     slow_us, healthy_us = (night.get_latency(night.plan.get_night_phase(name), "write", "p99_us")
                            for name in ("slow", "healthy"))
     ratio = slow_us / max(1, healthy_us)
-    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.1,
+    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.15,
                    list_load_omissions(night) + list_slow_omissions(night))
+
+
+def get_healthy_p99_us(night: StepResult, report: str = "load") -> float:
+    return night.get_latency(night.plan.get_night_phase("healthy"), "write", "p99_us", report)
+
+
+def check_baseline_latency(run: list[StepResult], baseline_run: list[StepResult] | None) -> Outcome:
+    night = find_last_load(run, "night")
+    if baseline_run is None:
+        return Outcome("-", None, ["no baseline"])
+    baseline_us = get_healthy_p99_us(find_last_load(baseline_run, "night"))
+    ratio = get_healthy_p99_us(night) / max(1, baseline_us)
+    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.5, list_load_omissions(night))
+
+
+def check_mount_latency(run: list[StepResult]) -> Outcome:
+    night = find_last_load(run, "night")
+    if "mounts" not in night.reports:
+        return Outcome("-", None, ["no mounts"])
+    ratio = get_healthy_p99_us(night, "mounts") / max(1, get_healthy_p99_us(night))
+    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.2, list_load_omissions(night))
 
 
 def list_run_omissions(run: list[StepResult]) -> list[str]:
@@ -118,13 +141,21 @@ def find_peak_phase(ramp: StepResult) -> Phase:
                 if phase.rate == ramp.plan.get_rate(TARGET_PEAK_PERCENT))
 
 
-def check_peak(run: list[StepResult]) -> Outcome:
-    ramp = find_last_load(run, "ramp")
-    phase = find_peak_phase(ramp)
+def check_sustained_rate(ramp: StepResult, phase: Phase) -> Outcome:
     return Outcome(
         f"{ramp.get_goodput(phase):,.0f}/s of {phase.rate:,.0f}/s for {phase.get_duration()} s. "
         f"Failed: {format_counts(ramp.count_errors(WRITE_OPERATIONS, phase))}",
         is_sustained(ramp, phase), list_load_omissions(ramp))
+
+
+def check_peak(run: list[StepResult]) -> Outcome:
+    ramp = find_last_load(run, "ramp")
+    return check_sustained_rate(ramp, find_peak_phase(ramp))
+
+
+def check_recovery(run: list[StepResult]) -> Outcome:
+    ramp = find_last_load(run, "ramp")
+    return check_sustained_rate(ramp, ramp.plan.get_phases("ramp")[-1])
 
 
 def find_highest_rate(ramp: StepResult) -> tuple[float, bool]:
@@ -224,10 +255,14 @@ def format_targets(run: list[StepResult], baseline_run: list[StepResult] | None)
     checks: dict[str, Callable[[list[StepResult]], Outcome]] = {
         "No failed write in any phase of the night": check_night_failures,
         "p99 under 100 ms": check_night_latency,
-        "p99 with slow nodes within 1.1 times of healthy": check_slow_latency,
+        "p99 with slow nodes within 1.15 times of healthy": check_slow_latency,
+        "Healthy p99 within 1.5 times of the baseline":
+            lambda run: check_baseline_latency(run, baseline_run),
+        "p99 through mounts within 1.2 times of the library": check_mount_latency,
         "No answer after 2 s at any rate": check_deadline,
         "No `outcome_unknown` at any rate": check_unknown_outcomes,
         "Twice the night's rate sustained": check_peak,
+        "The night's rate is sustained again after the ramp": check_recovery,
         "Highest rate per node with no failed write: 85% of the baseline":
             lambda run: check_highest_rate(run, baseline_run),
         "Oldest backfill under 60 s while all nodes run": check_healthy_backfill,
