@@ -2,6 +2,7 @@
 #include "cli/files/backup_source.h"
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
+#include "cli/files/mounted_inode.h"
 #include "client/path_resolution.h"
 #include "io/runtime/blocking_pool.h"
 
@@ -21,6 +22,12 @@ class AdminRestorePathCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes cluster_root, co_await resolve_path(client, "/"));
+    const std::string stripped_source_path = strip_mount_point(source_path_, cluster_root);
+    if (const bool has_parent = (co_await resolve_parent(client, destination_path_)).has_value();
+        !has_parent) {
+      destination_path_ = strip_mount_point(destination_path_, cluster_root);
+    }
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry,
                             co_await resolve_parent(client, destination_path_));
     if (co_await client.look_up_entry(entry.directory_id, entry.name)) {
@@ -37,6 +44,7 @@ class AdminRestorePathCommand final : public FileCommand {
                                                backup->get_header(), allows_expired_));
     if (!allows_incomplete_) QFS_CO_RETURN_IF_ERROR(backup->get_completeness().check_complete());
     BackupSource source(*backup, client);
+    if (!source.find_entry(source_path_)) source_path_ = stripped_source_path;
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
 
     QFS_CO_RETURN_IF_ERROR(check_temporary_entries_allowed(client));

@@ -6,6 +6,7 @@
 #include <sys/statfs.h>
 
 #include "io/process/descriptor.h"
+#include "mount_table/mount_table.h"
 
 namespace quorumfs {
 namespace {
@@ -26,6 +27,17 @@ bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode
          status.st_ino == inode.handle.inode_id && is_same_time(status.st_atim, inode.atime_ns) &&
          (status.st_ino != kRootInodeId || is_same_time(status.st_ctim, inode.ctime_ns)) &&
          fstatfs(entry->get_number(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC;
+}
+
+std::string strip_mount_point(const std::string& path, const FileAttributes& root) {
+  for (const MountTableEntry& mount : read_mount_table()) {
+    if (mount.file_system_type == kFileSystemType &&
+        (path + "/").starts_with(mount.mount_point + "/") &&
+        is_mounted_inode(mount.mount_point, root)) {
+      return path == mount.mount_point ? "/" : path.substr(mount.mount_point.size());
+    }
+  }
+  return path;
 }
 
 }  // namespace quorumfs

@@ -8,5 +8,7 @@ namespace quorumfs {
 
 // Returns whether `local_path` leads to `inode` on a mount. `flags` is 0 or O_NOFOLLOW.
 bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode, int flags = 0);
+// Returns `path` without a leading mount point that shows `root`.
+std::string strip_mount_point(const std::string& path, const FileAttributes& root);
 
 }  // namespace quorumfs

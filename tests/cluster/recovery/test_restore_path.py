@@ -143,3 +143,13 @@ def test_copy_keeps_buffering_instead_of_inheriting_it(start_cluster, tmp_path):
         cluster.run_command("admin", "restore-path", tmp_path / "backup", "/shot", copy)
         assert [cluster.get_report("stat", f"{copy}/{name}")["is_buffered"]
                 for name in ["0", "0/file", "1", "1/file"]] == [False, False, True, True]
+
+
+def test_paths_can_start_with_a_mount_point(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    path, new_path = cluster.mounts[0] / "file", cluster.mounts[0] / "restored"
+    path.write_bytes(b"old")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    path.unlink()
+    cluster.run_command("admin", "restore-path", tmp_path / "backup", path, new_path)
+    assert new_path.read_bytes() == b"old"
