@@ -297,6 +297,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`lseek(SEEK_END)` returned an old size, and locked appends overwrote each other](bugs/stale-kernel-size.md)
 - [Truncating opens from outside the mount's PID namespace gave ESTALE](bugs/stale-opens-across-pid-namespaces.md)
 - [An abandoned `replication` directory rolled the metadata back](bugs/stale-replica-directory.md)
+- [A writer was acknowledged before a running, connected mount knew its change](bugs/stale-size-in-outage.md)
 - [A start waited for a disk that began to hang during its recovery](bugs/start-waits-for-hung-disk.md)
 - [`status` was healthy before a voter replacement had ended](bugs/status-healthy-during-voter-replacement.md)
 - [`status` showed 14 shards for a write that had 12](bugs/status-misses-latest-writes.md)

@@ -9,9 +9,9 @@ namespace {
 // The watches of closed files are removed this often.
 constexpr Duration kRemovalInterval = 1s;
 constexpr Duration kRequestTimeout = 2s;
-constexpr Duration kRetryDelay = 100ms;
-// For a registration at the end of an outage, from when the partition answers a query.
-constexpr Duration kRecoveryTimeout = 500ms;
+constexpr Duration kRetryDelay = 20ms;
+// For the commit of a record, from when the partition answers a query.
+constexpr Duration kRecordTimeout = 7s;
 // Well below metadata.watch_timeout_ms, for which a new leader waits for registrations.
 constexpr Duration kLeaderCheckInterval = 50ms;
 
@@ -44,12 +44,18 @@ Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Obse
     start_updates(partition_id);
   }
   watch.observer = std::move(observer);
+  const std::shared_ptr<Event> recorded = watch.recorded;
   const std::shared_ptr<Event> registered = watch.registered;
   if (co_await registered->wait(runtime_.get_time() + kRequestTimeout)) co_return {};
-  // The next leader would not know of this watch. But a read-only partition must stay readable.
+  if (recorded->is_set()) co_return {};
   Result<FileAttributes> attributes = co_await client_.get_attributes(handle);
   if (is_transient_failure(attributes)) co_return Failure(std::move(attributes.error()));
-  co_await registered->wait(runtime_.get_time() + kRecoveryTimeout);
+  if (!co_await recorded->wait(runtime_.get_time() + kRecordTimeout)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "partition {} has not recorded the watch of inode_id={}", partition_id,
+                         handle.inode_id);
+  }
+  co_await registered->wait(runtime_.get_time() + kRequestTimeout);
   co_return {};
 }
 
@@ -68,9 +74,42 @@ Task<Result<proto::UpdateWatchesResponse>> FileWatcher::send_request(
       partition_id, kUpdateWatches, request, runtime_.get_time() + kRequestTimeout,
       // Its latency must not count as that of a commit.
       {.is_long_running = true});
-  if (!response || response->states_size() == request.added_files_size()) co_return response;
-  co_return make_error(ErrorCode::kUnavailable, "the response has {} states for {} added_files",
-                       response->states_size(), request.added_files_size());
+  if (!response) co_return response;
+  // The partition is read-only, so opens need not wait.
+  if (response->session_id() == 0) {
+    for (const auto& [handle, watch] : partitions_[partition_id].watches) watch.registered->set();
+    co_await runtime_.sleep_for(kLeaderCheckInterval);
+    co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
+  }
+  if (response->states_size() != request.added_files_size()) {
+    co_return make_error(ErrorCode::kUnavailable, "the response has {} states for {} added_files",
+                         response->states_size(), request.added_files_size());
+  }
+  PartitionState& partition = partitions_[partition_id];
+  for (const uint64_t change_id : request.acknowledged_change_ids()) {
+    partition.received_change_ids.erase(change_id);
+  }
+  for (const auto& notification : response->notifications()) handle_notification(notification);
+  partition.is_relayed = response->is_relayed();
+  if (partition.is_relayed && !std::exchange(partition.is_polling, true)) {
+    tasks_.spawn(poll_notifications(partition_id));
+  }
+  co_return response;
+}
+
+Task<void> FileWatcher::poll_notifications(PartitionId partition_id) {
+  PartitionState& partition = partitions_.at(partition_id);
+  proto::UpdateWatchesRequest request;
+  request.set_client_id(session_.get_client_id());
+  request.set_awaits_notification(true);
+  while (partition.is_relayed && !partition.watches.empty()) {
+    const auto response = co_await send_request(partition_id, request);
+    if (response && response->session_id() == partition.session_id) continue;
+    partition.renewal_time = {};
+    partition.has_work.notify_all();
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+  partition.is_polling = false;
 }
 
 void FileWatcher::handle_notification(const proto::WatchNotification& notification) {
@@ -80,6 +119,7 @@ void FileWatcher::handle_notification(const proto::WatchNotification& notificati
     partition.renewal_time = {};
     return partition.has_work.notify_all();
   }
+  if (!partition.received_change_ids.insert(notification.change_id()).second) return;
   if (const auto watch = partition.watches.find(decode_watched_file(notification.changed_file()));
       watch != partition.watches.end()) {
     watch->second.is_reusable = false;
@@ -184,7 +224,8 @@ Task<void> FileWatcher::finish_registrations(PartitionId partition_id, uint64_t 
     }
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
-  for (const auto& [handled, registered] : registrations) {
+  for (const auto& [handled, recorded, registered] : registrations) {
+    recorded->set();
     tasks_.spawn(set_after_task(wait_for_event(handled), registered));
   }
 }
@@ -204,7 +245,7 @@ void FileWatcher::record_response(PartitionId partition_id,
     if (const std::shared_ptr<Observer> observer = watch.observer.lock()) {
       const auto handled = std::make_shared<Event>();
       tasks_.spawn(set_after_task(observer->handle_registration(response.states(index)), handled));
-      registrations.push_back({handled, watch.registered});
+      registrations.push_back({handled, watch.recorded, watch.registered});
     }
   }
   if (!registrations.empty()) {

@@ -26,8 +26,8 @@ class FileWatcher {
   explicit FileWatcher(Client& client);
 
   // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
-  // watch is recorded and the observer has handled the registration. If the partition answers only
-  // queries, that continues in the background after 2.5 s. Errors: the transient ones of a query.
+  // watch is recorded, and for up to 2 s until the observer has handled the registration.
+  // Errors: the transient ones of a query; kUnavailable if the partition does not record the watch.
   Task<Result<void>> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
   // Asks the leader for the state of a file that is watched. Errors: those of a query, after 2 s.
   Task<Result<proto::WatchedFileState>> fetch_file_state(FileHandle handle);
@@ -35,6 +35,8 @@ class FileWatcher {
  private:
   struct Watch {
     std::weak_ptr<Observer> observer;
+    std::shared_ptr<Event> recorded = std::make_shared<Event>();
+    // The observer has also handled the registration.
     std::shared_ptr<Event> registered = std::make_shared<Event>();
     // A later observer needs no registration of its own, because the file has not changed.
     bool is_reusable = true;
@@ -42,7 +44,8 @@ class FileWatcher {
   struct Registration {
     // Set once the observer has handled the registration.
     std::shared_ptr<Event> handled;
-    // Watch::registered.
+    // Those of the Watch.
+    std::shared_ptr<Event> recorded;
     std::shared_ptr<Event> registered;
   };
   struct PartitionState {
@@ -51,15 +54,21 @@ class FileWatcher {
     NodeId leader_id = 0;
     std::map<FileHandle, Watch> watches;
     absl::btree_set<FileHandle> unregistered_handles;
+    // From the notification until the response to its acknowledgement.
+    absl::btree_set<uint64_t> received_change_ids;
     std::vector<uint64_t> handled_change_ids;
     TimePoint renewal_time;
     TimePoint removal_time;
     bool is_running = false;
+    // UpdateWatchesResponse::is_relayed of the last response.
+    bool is_relayed = false;
+    bool is_polling = false;
     WaitQueue has_work;
   };
 
   Task<Result<proto::UpdateWatchesResponse>> send_request(
       PartitionId partition_id, const proto::UpdateWatchesRequest& request);
+  Task<void> poll_notifications(PartitionId partition_id);
   void handle_notification(const proto::WatchNotification& notification);
   Task<void> acknowledge_change(Task<void> handler, PartitionId partition_id, uint64_t change_id);
   void add_acknowledgement(PartitionId partition_id, uint64_t change_id);

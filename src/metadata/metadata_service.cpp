@@ -10,6 +10,7 @@
 #include "protocol/metadata_methods.h"
 #include "protocol/read_lease_methods.h"
 #include "protocol/repair_methods.h"
+#include "protocol/routing/routing_header.h"
 #include "protocol/transaction_methods.h"
 #include "protocol/write_deadline.h"
 
@@ -147,14 +148,26 @@ Task<Result<proto::UpdateWatchesResponse>> handle_update_watches(
   for (const proto::WatchedFile& file : request.added_files()) {
     QFS_CO_RETURN_IF_ERROR(validate_partition(file.inode_id(), replica.get_group_id()));
   }
+  QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header,
+                          decode_routing_header(request_context.payload));
+  if (request.awaits_notification() && partition.find_leader() != nullptr) {
+    co_await partition.find_leader()->get_file_watch_table().wait_for_notification(
+        request.client_id(), partition.get_runtime().get_time() + kWatchPollDuration);
+  }
   while (PartitionLeader* leader = partition.find_leader()) {
     FileWatchTable& table = leader->get_file_watch_table();
     const auto batch = table.get_recorder().find_pending_batch(request.awaited_record_sequence());
-    if (!batch) co_return table.update_watches(request, request_context.connection_id);
+    if (!batch)
+      co_return table.update_watches(request,
+                                     header.is_relayed ? 0 : request_context.connection_id);
     if (!co_await batch->wait(request_context.deadline)) {
       co_return make_error(ErrorCode::kUnavailable, "awaited_record_sequence={} is not committed",
                            request.awaited_record_sequence());
     }
+  }
+  // The partition is read-only, and its first term will wait for all mounts.
+  if (!are_records_complete(partition.get_tables(), replica.get_status().lineage())) {
+    co_return proto::UpdateWatchesResponse();
   }
   co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
 }

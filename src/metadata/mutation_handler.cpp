@@ -95,7 +95,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_repeated_mutation(
   if (!has_error(response, ErrorCode::kUnavailable) ||
       runtime_.get_time() + kLeaderAbortMargin < deadline)
     co_return response;
-  co_return co_await execute_mutation(std::move(abort), context.principal, deadline);
+  co_return co_await handle_mutation(std::move(abort), std::move(context));
 }
 
 Deadline MutationHandler::get_latest_deadline(const proto::SessionHeader& session) const {

@@ -69,18 +69,21 @@ Task<void> PartitionService::recall_read_leases(const proto::PartitionCommand& c
 Task<Result<void>> PartitionService::wait_for_watchers(const FileChange& change,
                                                        Deadline deadline) {
   if (!change.may_change_file) co_return {};
-  const Deadline wait_deadline = deadline - kWatcherWaitMargin;
-  bool is_interrupted = false;
   if (leader_ == nullptr) {
-    is_interrupted =
-        get_tables().watcher_records.has_other_watcher(change.inode_id, change.client_id);
-  } else if (const auto pending = leader_->get_file_watch_table().ensure_notification(change)) {
-    co_await pending->finished.wait(wait_deadline);
-    is_interrupted = pending->is_interrupted;
+    if (!may_have_other_watcher(get_tables(), replica_.get_status().lineage(), change.inode_id,
+                                change.client_id)) {
+      co_return {};
+    }
+  } else {
+    const auto pending = leader_->get_file_watch_table().ensure_notification(change);
+    if (!pending) co_return {};
+    const Deadline response_time =
+        std::max(deadline - kWatcherWaitMargin, pending->min_response_time);
+    const bool is_finished = co_await pending->finished.wait(std::min(response_time, deadline));
+    if (is_finished ? !pending->is_interrupted : response_time <= deadline) co_return {};
   }
-  if (!is_interrupted || get_runtime().get_time() >= wait_deadline) co_return {};
   co_return make_error(ErrorCode::kOutcomeUnknown,
-                       "the term ended before the watchers of inode_id={} acknowledged the change",
+                       "the watchers of inode_id={} have not acknowledged the change",
                        change.inode_id);
 }
 

@@ -39,9 +39,8 @@ class PartitionService final : public Partition {
   // Recalls the read leases that `command` would probably conflict with, and waits until it can be
   // proposed or `deadline` passes. That only saves an attempt: the state machine checks the leases.
   Task<void> recall_read_leases(const proto::PartitionCommand& command, Deadline deadline);
-  // Waits until the watchers have acknowledged `change`, which has been applied. It ends early
-  // enough for a response to arrive before `deadline`.
-  // Errors: kOutcomeUnknown if the term has ended, so that the caller asks the next leader.
+  // Waits until the watchers have acknowledged `change`, which has been applied, or have timed out.
+  // Errors: kOutcomeUnknown if the term or `deadline` ends first, so that the caller asks again.
   Task<Result<void>> wait_for_watchers(const FileChange& change, Deadline deadline);
 
   // Returns an epoch below which all ended at least MetadataOptions::session_retention ago. It

@@ -9,10 +9,11 @@ namespace quorumfs {
 
 // A client whose session was lost without a notification notices that within this time.
 inline constexpr Duration kWatchRenewalInterval = 5s;
+inline constexpr Duration kWatchPollDuration = 250ms;
 
 inline constexpr GroupMethod<proto::UpdateWatchesRequest, proto::UpdateWatchesResponse>
     kUpdateWatches{{445, "update_watches", Access::kClient, Queueing::kAfterReading, kCommitWeight},
-                   Routing::kLeader};
+                   Routing::kLeaderEvenIfSuspended};
 // A notification from the leader to a client.
 inline constexpr Method<proto::WatchNotification, proto::Empty> kNotifyWatcher{
     446, "notify_watcher", Access::kNode};

@@ -1,5 +1,6 @@
 #include "fuse/pages/open_file_updater.h"
 
+#include "client/attribute_conversion.h"
 #include "client/file_watcher.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/nodes/link_removal.h"
@@ -31,6 +32,10 @@ struct OpenFileUpdater::FileState {
   // run_updates() is running while these differ.
   uint64_t change_count = 0;
   uint64_t applied_count = 0;
+  // The last change for which `notified_attributes` do not suffice.
+  uint64_t queried_change_count = 0;
+  // Of the latest notified change. Unlike a query, they do not need an available partition.
+  std::optional<FileAttributes> notified_attributes;
   // Of the changes that no update has started to apply.
   RangeSet changed_ranges;
   // The last update dropped only notified ranges, so the pages can be older than `attributes`.
@@ -55,22 +60,35 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
     if (file_->is_partially_updated || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
+      // A restore may have undone that version.
+      if (file_->notified_attributes && file_->notified_attributes->version > state.version()) {
+        file_->notified_attributes.reset();
+      }
       updater_.record_change(file_);
     }
-    return updater_.wait_for_update(file_, std::make_shared<uint64_t>(file_->change_count), {});
+    return updater_.wait_for_update(file_, std::make_shared<uint64_t>(file_->change_count), {},
+                                    /*has_attributes=*/false);
   }
 
   Task<void> handle_change(const proto::WatchNotification& notification) override {
     const std::shared_ptr<MountNode> node =
         updater_.context_.nodes.find_node(file_->attributes.handle);
     const Range range{notification.begin_offset(), notification.end_offset()};
-    record_change(range);
+    std::optional<FileAttributes>& notified = file_->notified_attributes;
+    const uint64_t version = notification.attributes().version();
+    // Only a query can reduce the size, or order two changes of one version.
+    const bool needs_query = notification.is_truncation() || version <= file_->attributes.version ||
+                             range == Range{0, UINT64_MAX};
+    if (notification.has_attributes() && (!notified || version >= notified->version)) {
+      notified = to_file_attributes(notification.attributes());
+    }
+    updater_.record_change(file_, range, needs_query);
     const auto change_count = std::make_shared<uint64_t>(file_->change_count);
     if (notification.is_truncation() && node && node->writer_count > 0) {
       *change_count = UINT64_MAX;
       updater_.tasks_.spawn(updater_.record_change_after_writes(file_, node, change_count));
     }
-    return updater_.wait_for_update(file_, change_count, range);
+    return updater_.wait_for_update(file_, change_count, range, notification.has_attributes());
   }
 
  private:
@@ -137,9 +155,11 @@ void OpenFileUpdater::start_invalidation(FileHandle handle, Range range) {
   }
 }
 
-void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range) {
+void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range,
+                                    bool needs_query) {
   if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
   ++file->change_count;
+  if (needs_query) file->queried_change_count = file->change_count;
   file->changed_ranges.add(range);
   file->progressed.notify_all();
 }
@@ -158,7 +178,7 @@ Task<void> OpenFileUpdater::record_change_after_writes(std::shared_ptr<FileState
 
 Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
                                             std::shared_ptr<const uint64_t> change_count,
-                                            Range range) {
+                                            Range range, bool has_attributes) {
   const FileHandle handle = file->attributes.handle;
   const auto is_updated = [&] { return file->applied_count >= *change_count || !file->is_open; };
   bool is_size_raised = false;
@@ -167,9 +187,9 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
     if (!node) continue;
     // AIO and io_uring reads need only a size that is not too small.
-    if (!is_size_raised && co_await fetch_attributes(handle)) {
-      co_await context_.attribute_refresher.raise_size(*node);
-      is_size_raised = true;
+    if (!is_size_raised) {
+      is_size_raised = (co_await load_attributes(*file, !has_attributes)).has_value();
+      if (is_size_raised) co_await context_.attribute_refresher.raise_size(*node);
     }
     if (!may_wait_for_writer(context_, *node, range.end)) continue;
     // Unlike the update, this waits only for the dirty pages in `range`.
@@ -196,15 +216,22 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   }
 }
 
-Task<Result<FileAttributes>> OpenFileUpdater::fetch_attributes(FileHandle handle) {
+Task<Result<FileAttributes>> OpenFileUpdater::load_attributes(const FileState& file,
+                                                              bool needs_query) {
+  const FileHandle handle = file.attributes.handle;
   std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
-  // Two mounts must not wait for each other's buffered writes. The result may lack those, so it
-  // counts as requested before them.
-  const std::shared_ptr<WriteBuffer> buffer = node ? node->write_buffer.lock() : nullptr;
-  const TimePoint request_time = buffer && !buffer->is_empty() ? TimePoint() : context_.get_time();
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context_.client.get_attributes(handle));
-  node = context_.nodes.find_node(handle);
+  // A notification can lack any write of this mount, so it counts as requested before them.
+  TimePoint request_time;
+  FileAttributes attributes;
+  if (needs_query || !file.notified_attributes) {
+    // So does a query beside buffered writes, because two mounts must not wait for each other's.
+    const std::shared_ptr<WriteBuffer> buffer = node ? node->write_buffer.lock() : nullptr;
+    if (!buffer || buffer->is_empty()) request_time = context_.get_time();
+    QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context_.client.get_attributes(handle));
+    node = context_.nodes.find_node(handle);
+  } else {
+    attributes = *file.notified_attributes;
+  }
   if (node) {
     co_await wait_for_link_removal(context_, *node, attributes);
     record_attributes(context_, *node, attributes, request_time);
@@ -213,8 +240,9 @@ Task<Result<FileAttributes>> OpenFileUpdater::fetch_attributes(FileHandle handle
 }
 
 Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet changed_ranges) {
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await fetch_attributes(file.attributes.handle));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await load_attributes(file, file.queried_change_count > file.applied_count));
   const std::shared_ptr<MountNode> node = context_.nodes.find_node(file.attributes.handle);
   if (!node) {
     // The reply to the creation passes them to the kernel.

@@ -37,16 +37,20 @@ class OpenFileUpdater {
   struct FileState;
   class Watch;
 
-  void record_change(const std::shared_ptr<FileState>& file, Range range = {0, UINT64_MAX});
+  void record_change(const std::shared_ptr<FileState>& file, Range range = {0, UINT64_MAX},
+                     bool needs_query = true);
   // Sets `change_count` to the number of that change.
   Task<void> record_change_after_writes(std::shared_ptr<FileState> file,
                                         std::shared_ptr<MountNode> node,
                                         std::shared_ptr<uint64_t> change_count);
-  // Waits until the change of `range` may be acknowledged.
+  // Waits until the change of `range` may be acknowledged. `has_attributes` describes its
+  // notification.
   Task<void> wait_for_update(std::shared_ptr<FileState> file,
-                             std::shared_ptr<const uint64_t> change_count, Range range);
-  // Records the result for the file's node, if the kernel knows the file.
-  Task<Result<FileAttributes>> fetch_attributes(FileHandle handle);
+                             std::shared_ptr<const uint64_t> change_count, Range range,
+                             bool has_attributes);
+  // Returns those of a query or of the latest notification. Records them for the file's node, if
+  // the kernel knows the file.
+  Task<Result<FileAttributes>> load_attributes(const FileState& file, bool needs_query);
   Task<void> run_updates(std::shared_ptr<FileState> file);
   Task<Result<void>> update_kernel(FileState& file, RangeSet changed_ranges);
 

@@ -1,5 +1,6 @@
 #include "metadata/sessions/file_watch_table.h"
 
+#include "metadata/options.h"
 #include "metadata/queries/partition_queries.h"
 
 namespace quorumfs {
@@ -10,6 +11,22 @@ constexpr Duration kSessionTimeout = 3 * kWatchRenewalInterval;
 // A kernel computes the size after its append from the size before it, which misses the appends of
 // other clients that are committed first. This covers the time for which an append can be buffered.
 constexpr Duration kAppendOverlapPeriod = 15s;
+// No writer is answered before its watchers have had this long, or the whole timeout.
+constexpr Duration kMinWatcherWait = MetadataOptions().watch_timeout;
+constexpr Duration kTimeoutStep = 25ms;
+
+// Like WaitQueue::wait_until(), but a pause of this process uses at most kTimeoutStep of `timeout`.
+template <typename Predicate>
+Task<bool> wait_without_pauses(Runtime& runtime, WaitQueue& queue, Predicate predicate,
+                               Duration& timeout) {
+  while (!predicate()) {
+    if (timeout <= 0s) co_return false;
+    const TimePoint start_time = runtime.get_time();
+    co_await queue.wait(start_time + std::min(timeout, kTimeoutStep));
+    timeout -= std::min(runtime.get_time() - start_time, kTimeoutStep);
+  }
+  co_return true;
+}
 
 proto::WatchedFileState read_file_state(const PartitionTables& tables, FileHandle handle) {
   proto::WatchedFileState state;
@@ -39,12 +56,10 @@ FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, RpcServer
       partition_id_(partition.get_tables().partition_id),
       rpc_server_(rpc_server),
       timeout_(timeout),
-      registration_deadline_(runtime_.get_time() + timeout),
       timeout_counter_(runtime_.get_metrics().get_counter(
           "metadata_watch_timeouts_total",
           "Times that a mount did not acknowledge the change of an open file in time")),
-      recorder_(replica, partition, registration_deadline_,
-                std::bind_front(&FileWatchTable::list_watchers, this)),
+      recorder_(replica, partition, std::bind_front(&FileWatchTable::list_watchers, this)),
       tasks_(runtime_) {
   partition_.set_file_change_handler(std::bind_front(&FileWatchTable::handle_file_change, this));
 }
@@ -61,6 +76,11 @@ FileWatchTable::~FileWatchTable() {
 
 Task<void> FileWatchTable::run_background_work() {
   tasks_.spawn(recorder_.run_background_work());
+  Duration timeout = timeout_;
+  WaitQueue timer;
+  co_await wait_without_pauses(runtime_, timer, [] { return false; }, timeout);
+  recorder_.end_registration_period();
+  watches_changed_.notify_all();
   while (true) {
     co_await runtime_.sleep_for(kWatchRenewalInterval);
     for (const auto& [client_id, session] : Sessions(sessions_)) {
@@ -76,11 +96,11 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   if (is_new) position->second = std::make_shared<Session>(runtime_.get_random() | 1);
   Session& session = *position->second;
   session.renewal_time = runtime_.get_time();
-  session.connection_id = connection_id;
+  session.connection_id = std::max(session.connection_id, connection_id);
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
-    session.unacknowledged_change_ids.erase(change_id);
+    session.unacknowledged_changes.erase(change_id);
   }
-  session.acknowledged.notify_all();
+  session.changed.notify_all();
   for (const proto::WatchedFile& file : request.removed_files()) {
     session.handles.erase(decode_watched_file(file));
     remove_watch(decode_watched_file(file), client_id);
@@ -91,6 +111,11 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   }
   proto::UpdateWatchesResponse response;
   response.set_session_id(session.session_id);
+  response.set_is_relayed(connection_id == 0);
+  for (const auto& [change_id, notification] : session.unacknowledged_changes) {
+    *response.add_notifications() = *notification;
+  }
+  session.has_unreported_change = false;
   for (const proto::WatchedFile& file : request.added_files()) {
     const FileHandle handle = decode_watched_file(file);
     session.handles.insert(handle);
@@ -104,6 +129,13 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
   }
   if (!request.added_files().empty()) watches_changed_.notify_all();
   return response;
+}
+
+Task<void> FileWatchTable::wait_for_notification(uint64_t client_id, Deadline deadline) {
+  const auto found = sessions_.find(client_id);
+  if (found == sessions_.end()) co_return;
+  const std::shared_ptr<Session> session = found->second;
+  co_await session->changed.wait_until([&] { return session->has_unreported_change; }, deadline);
 }
 
 WatcherIds FileWatchTable::list_watchers(FileHandle handle) const {
@@ -127,8 +159,7 @@ std::shared_ptr<FileWatchTable::PendingChange> FileWatchTable::ensure_notificati
     const FileChange& change) {
   const MutationId mutation_id{change.client_id, change.sequence};
   if (!pending_changes_.contains(mutation_id) &&
-      partition_.get_tables().watcher_records.has_other_watcher(change.inode_id,
-                                                                change.client_id)) {
+      recorder_.may_have_other_watcher(change.inode_id, change.client_id)) {
     proto::InodeRecord buffer;
     if (const auto* inode = partition_.get_tables().inodes.find_inode(change.inode_id, buffer)) {
       start_notification({change.inode_id, inode->attributes().generation()}, change);
@@ -157,15 +188,13 @@ void FileWatchTable::handle_file_change(InodeId inode_id, const proto::MutationR
 
 void FileWatchTable::start_notification(FileHandle handle, const FileChange& change) {
   if (!recorder_.may_lack_watches(handle, change.client_id)) return notify_watchers(handle, change);
-  pending_changes_.try_emplace({change.client_id, change.sequence},
-                               std::make_shared<PendingChange>());
+  add_pending_change({change.client_id, change.sequence});
   tasks_.spawn(notify_after_registrations(handle, change));
 }
 
 Task<void> FileWatchTable::notify_after_registrations(FileHandle handle, FileChange change) {
   co_await watches_changed_.wait_until(
-      [&] { return !recorder_.may_lack_watches(handle, change.client_id); },
-      registration_deadline_);
+      [&] { return !recorder_.may_lack_watches(handle, change.client_id); });
   change.begin_offset = 0;
   notify_watchers(handle, change);
 }
@@ -187,45 +216,55 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
   const std::vector<uint64_t> client_ids = list_affected_clients(handle, change);
   const MutationId mutation_id{change.client_id, change.sequence};
   if (client_ids.empty()) return finish_change(mutation_id);
-  proto::WatchNotification notification;
-  notification.set_partition_id(partition_id_);
-  *notification.mutable_changed_file() = encode_watched_file(handle);
-  notification.set_change_id(runtime_.get_random());
-  notification.set_is_truncation(change.is_truncation);
-  notification.set_begin_offset(change.begin_offset);
-  notification.set_end_offset(change.end_offset);
+  const auto notification = std::make_shared<proto::WatchNotification>();
+  notification->set_partition_id(partition_id_);
+  *notification->mutable_changed_file() = encode_watched_file(handle);
+  notification->set_change_id(runtime_.get_random());
+  notification->set_is_truncation(change.is_truncation);
+  notification->set_begin_offset(change.begin_offset);
+  notification->set_end_offset(change.end_offset);
+  proto::InodeRecord buffer;
+  if (const auto inode = find_readable_inode(partition_.get_tables(), handle, buffer)) {
+    *notification->mutable_attributes() = export_attributes(**inode);
+    notification->mutable_attributes()->set_inode_id(handle.inode_id);
+  }
   Sessions notified_sessions;
   for (const uint64_t client_id : client_ids) {
-    const auto session = sessions_.find(client_id);
-    if (session == sessions_.end()) continue;
-    if (!rpc_server_.send_notification(session->second->connection_id, kNotifyWatcher,
-                                       notification)) {
-      end_session(client_id);
-      continue;
-    }
+    const std::shared_ptr<Session>& session = sessions_.at(client_id);
+    // Without a connection, the response to the client's next request has the notification.
+    rpc_server_.send_notification(session->connection_id, kNotifyWatcher, *notification);
     if (client_id != mutation_id.first) {
       watches_.at({handle, client_id}).append_overlap_end_time =
           runtime_.get_time() + kAppendOverlapPeriod;
     }
-    session->second->unacknowledged_change_ids.insert(notification.change_id());
-    notified_sessions.insert(*session);
+    session->unacknowledged_changes.emplace(notification->change_id(), notification);
+    session->has_unreported_change = true;
+    session->changed.notify_all();
+    notified_sessions.emplace(client_id, session);
   }
-  pending_changes_.try_emplace(mutation_id, std::make_shared<PendingChange>());
-  tasks_.spawn(wait_for_acknowledgements(mutation_id, notification.change_id(),
+  add_pending_change(mutation_id);
+  tasks_.spawn(wait_for_acknowledgements(mutation_id, notification->change_id(),
                                          std::move(notified_sessions)));
 }
 
 Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
                                                      Sessions sessions) {
-  const Deadline deadline = runtime_.get_time() + timeout_;
+  Duration timeout = timeout_;
   for (const auto& [client_id, session] : sessions) {
-    const auto& change_ids = session->unacknowledged_change_ids;
-    const auto is_acknowledged = [&] { return !change_ids.contains(change_id); };
-    if (co_await session->acknowledged.wait_until(is_acknowledged, deadline)) continue;
+    const auto& changes = session->unacknowledged_changes;
+    const auto is_acknowledged = [&] { return !changes.contains(change_id); };
+    if (co_await wait_without_pauses(runtime_, session->changed, is_acknowledged, timeout))
+      continue;
     timeout_counter_.Increment();
     end_session(client_id);
   }
   finish_change(mutation_id);
+}
+
+void FileWatchTable::add_pending_change(MutationId mutation_id) {
+  const TimePoint min_response_time =
+      timeout_ > kMinWatcherWait ? runtime_.get_time() + kMinWatcherWait : kNoDeadline;
+  pending_changes_.try_emplace(mutation_id, std::make_shared<PendingChange>(min_response_time));
 }
 
 void FileWatchTable::finish_change(MutationId mutation_id) {
@@ -235,8 +274,9 @@ void FileWatchTable::finish_change(MutationId mutation_id) {
 void FileWatchTable::end_session(uint64_t client_id) {
   const std::shared_ptr<Session> session = sessions_.extract(client_id).mapped();
   for (const FileHandle handle : session->handles) remove_watch(handle, client_id);
-  session->unacknowledged_change_ids.clear();
-  session->acknowledged.notify_all();
+  session->unacknowledged_changes.clear();
+  session->has_unreported_change = true;
+  session->changed.notify_all();
   if (session->handles.empty()) return;
   proto::WatchNotification notification;
   notification.set_partition_id(partition_id_);

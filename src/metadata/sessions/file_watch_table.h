@@ -18,6 +18,8 @@ namespace quorumfs {
 class FileWatchTable {
  public:
   struct PendingChange {
+    // From then on, a writer that is near its deadline need not wait for `finished`.
+    TimePoint min_response_time = kNoDeadline;
     // Set once no watcher is awaited, or the term ends.
     Event finished;
     bool is_interrupted = false;
@@ -32,9 +34,13 @@ class FileWatchTable {
   Task<void> run_background_work();
   const WatcherRecorder& get_recorder() const { return recorder_; }
 
-  // Later notifications go to `connection_id`. Errors: kOverloaded.
+  // Later notifications go to `connection_id`, which is 0 for a relayed request.
+  // Errors: kOverloaded.
   Result<proto::UpdateWatchesResponse> update_watches(const proto::UpdateWatchesRequest& request,
                                                       uint64_t connection_id);
+  // Waits until the client's session has ended, or has a notification that no response has had.
+  // The task may outlive the table.
+  Task<void> wait_for_notification(uint64_t client_id, Deadline deadline);
   // For a `change` that has been applied, in any term. Notifies the watchers unless that is in
   // progress. Returns null if no watcher is awaited.
   std::shared_ptr<PendingChange> ensure_notification(const FileChange& change);
@@ -48,8 +54,10 @@ class FileWatchTable {
     uint64_t connection_id = 0;
     TimePoint renewal_time;
     absl::btree_set<FileHandle> handles;
-    absl::btree_set<uint64_t> unacknowledged_change_ids;
-    WaitQueue acknowledged;
+    // By change id.
+    std::map<uint64_t, std::shared_ptr<const proto::WatchNotification>> unacknowledged_changes;
+    bool has_unreported_change = false;
+    WaitQueue changed;
   };
   // By client id.
   using Sessions = std::map<uint64_t, std::shared_ptr<Session>>;
@@ -66,6 +74,7 @@ class FileWatchTable {
   void handle_file_change(InodeId inode_id, const proto::MutationRequest& request);
   void start_notification(FileHandle handle, const FileChange& change);
   Task<void> notify_after_registrations(FileHandle handle, FileChange change);
+  void add_pending_change(MutationId mutation_id);
   void finish_change(MutationId mutation_id);
   std::vector<uint64_t> list_affected_clients(FileHandle handle, const FileChange& change) const;
   void notify_watchers(FileHandle handle, const FileChange& change);
@@ -78,8 +87,6 @@ class FileWatchTable {
   const PartitionId partition_id_;
   RpcServer& rpc_server_;
   const Duration timeout_;
-  // Until then, a change waits for the recorded watchers of its file to register.
-  const Deadline registration_deadline_;
   WaitQueue watches_changed_;
   prometheus::Counter& timeout_counter_;
   Sessions sessions_;

@@ -21,16 +21,17 @@ bool includes_client(const WatcherIds& watcher_ids, uint64_t client_id) {
 }  // namespace
 
 WatcherRecorder::WatcherRecorder(Replica& replica, const Partition& partition,
-                                 Deadline registration_deadline, ListWatchers list_watchers)
+                                 ListWatchers list_watchers)
     : replica_(replica),
       runtime_(replica.get_runtime()),
       partition_(partition),
-      registration_deadline_(registration_deadline),
-      list_watchers_(std::move(list_watchers)) {}
+      list_watchers_(std::move(list_watchers)),
+      lineage_(replica.get_status().lineage()) {}
 
 Task<void> WatcherRecorder::run_background_work() {
   TaskScope tasks(runtime_);
   tasks.spawn(remove_obsolete_records());
+  if (!are_records_complete(partition_.get_tables(), lineage_)) tasks.spawn(complete_records());
   while (true) {
     co_await file_queued_.wait_until([this] { return !queued_handles_.empty(); });
     co_await commit_batch();
@@ -50,7 +51,7 @@ uint64_t WatcherRecorder::add_watcher(FileHandle handle, uint64_t client_id) {
 }
 
 void WatcherRecorder::remove_watcher(FileHandle handle, uint64_t client_id) {
-  if (runtime_.get_time() < registration_deadline_) removed_watches_.emplace(handle, client_id);
+  if (!registration_ended_.is_set()) removed_watches_.emplace(handle, client_id);
   if (!popular_handles_.contains(handle)) enqueue_file(handle);
 }
 
@@ -59,12 +60,14 @@ std::shared_ptr<Event> WatcherRecorder::find_pending_batch(uint64_t sequence) co
 }
 
 bool WatcherRecorder::may_lack_watches(FileHandle handle, uint64_t writer_id) const {
+  if (!are_records_complete(partition_.get_tables(), lineage_))
+    return !registration_ended_.is_set();
   return std::ranges::any_of(list_unregistered_watchers(handle),
                              [&](uint64_t client_id) { return client_id != writer_id; });
 }
 
 WatcherIds WatcherRecorder::list_unregistered_watchers(FileHandle handle) const {
-  if (runtime_.get_time() >= registration_deadline_) return {};
+  if (registration_ended_.is_set()) return {};
   WatcherIds client_ids = get_table().get_watcher_ids(handle);
   const WatcherIds registered_ids = list_watchers_(handle);
   std::erase_if(client_ids, [&](uint64_t client_id) {
@@ -107,18 +110,30 @@ Task<void> WatcherRecorder::commit_batch() {
     record.set_generation(handle.generation);
     record.mutable_client_ids()->Add(client_ids.begin(), client_ids.end());
   }
-  // A failed proposal can still be applied, so only a success makes the records known again.
-  while (!proposed_records_.empty()) {
-    if (co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout)) break;
-    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
-  }
+  if (!proposed_records_.empty()) co_await commit_command(std::move(command));
   proposed_records_.clear();
   recorded_sequence_ += file_count;
   std::exchange(batch_finished_, std::make_shared<Event>())->set();
 }
 
+// A failed proposal can still be applied, so only a success makes the records known again.
+Task<void> WatcherRecorder::commit_command(proto::PartitionCommand command) {
+  while (!co_await propose_command(replica_, command, runtime_.get_time() + kProposalTimeout)) {
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+}
+
+Task<void> WatcherRecorder::complete_records() {
+  co_await registration_ended_.wait();
+  const uint64_t sequence = last_sequence_;
+  while (const auto batch = find_pending_batch(sequence)) co_await batch->wait();
+  proto::PartitionCommand command;
+  command.mutable_update_watcher_records()->set_completed_lineage(lineage_);
+  co_await commit_command(command);
+}
+
 Task<void> WatcherRecorder::remove_obsolete_records() {
-  co_await runtime_.sleep_until(registration_deadline_);
+  co_await registration_ended_.wait();
   FileHandle handle;
   for (size_t record_count = 1;; ++record_count) {
     const auto record = get_table().get_records().upper_bound(handle);

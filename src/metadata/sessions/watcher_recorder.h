@@ -10,6 +10,18 @@
 
 namespace quorumfs {
 
+// A recovered partition starts read-only, so its watches are confirmed without a record. Returns
+// whether they have all been recorded since.
+inline bool are_records_complete(const PartitionTables& tables, uint64_t lineage) {
+  return tables.header.watcher_record_lineage() == lineage;
+}
+
+inline bool may_have_other_watcher(const PartitionTables& tables, uint64_t lineage,
+                                   InodeId inode_id, uint64_t client_id) {
+  return !are_records_complete(tables, lineage) ||
+         tables.watcher_records.has_other_watcher(inode_id, client_id);
+}
+
 // Keeps a partition's WatcherRecordTable up to date with the watches of its leader, for one term.
 class WatcherRecorder {
  public:
@@ -18,14 +30,14 @@ class WatcherRecorder {
   // Returns the clients with a watch at this leader. It may stop at kMaxNamedWatcherCount + 1.
   using ListWatchers = std::function<WatcherIds(FileHandle)>;
 
-  // The watchers of earlier terms stay recorded until `registration_deadline`.
-  WatcherRecorder(Replica& replica, const Partition& partition, Deadline registration_deadline,
-                  ListWatchers list_watchers);
+  WatcherRecorder(Replica& replica, const Partition& partition, ListWatchers list_watchers);
   WatcherRecorder(const WatcherRecorder&) = delete;
   ~WatcherRecorder() { batch_finished_->set(); }
 
   // Runs until it is cancelled.
   Task<void> run_background_work();
+  // Until this call, the watchers of earlier terms stay recorded.
+  void end_registration_period() { registration_ended_.set(); }
 
   // Returns the sequence for find_pending_batch(), or 0 if the watch is recorded already.
   uint64_t add_watcher(FileHandle handle, uint64_t client_id);
@@ -35,6 +47,9 @@ class WatcherRecorder {
   std::shared_ptr<Event> find_pending_batch(uint64_t sequence) const;
   // Returns whether a client other than `writer_id` may still register a watch of an earlier term.
   bool may_lack_watches(FileHandle handle, uint64_t writer_id) const;
+  bool may_have_other_watcher(InodeId inode_id, uint64_t client_id) const {
+    return quorumfs::may_have_other_watcher(partition_.get_tables(), lineage_, inode_id, client_id);
+  }
 
  private:
   const WatcherRecordTable& get_table() const { return partition_.get_tables().watcher_records; }
@@ -42,14 +57,17 @@ class WatcherRecorder {
   WatcherIds compute_record(FileHandle handle) const;
   uint64_t enqueue_file(FileHandle handle);
   Task<void> commit_batch();
+  Task<void> commit_command(proto::PartitionCommand command);
+  Task<void> complete_records();
   Task<void> remove_obsolete_records();
 
   Replica& replica_;
   Runtime& runtime_;
   const Partition& partition_;
-  const Deadline registration_deadline_;
   const ListWatchers list_watchers_;
-  // The watches that have ended before `registration_deadline_`.
+  const uint64_t lineage_;
+  Event registration_ended_;
+  // The watches that have ended during the registration period.
   absl::btree_set<std::pair<FileHandle, uint64_t>> removed_watches_;
   // The clients that have registered each file in the current kPopularityInterval.
   absl::btree_map<FileHandle, absl::btree_set<uint64_t>> recent_watcher_ids_;

@@ -111,6 +111,9 @@ std::string Partition::apply_partition_command(const Command& command) {
       return encode_empty_success();
     case Command::kUpdateWatcherRecords:
       tables.watcher_records.update_records(command.update_watcher_records());
+      if (const uint64_t lineage = command.update_watcher_records().completed_lineage()) {
+        tables.header.set_watcher_record_lineage(lineage);
+      }
       return encode_empty_success();
     case Command::kExpireSessions:
       tables.write_leases.erase_ended_leases(command.expire_sessions().watermark());

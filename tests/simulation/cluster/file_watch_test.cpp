@@ -4,6 +4,7 @@
 #include "client/file_watcher.h"
 #include "metadata/sessions/watcher_recorder.h"
 #include "support/result_assertions.h"
+#include "support/seeds.h"
 #include "support/simulated_cluster.h"
 
 namespace quorumfs {
@@ -134,6 +135,20 @@ class FileWatchTest : public testing::TestWithParam<LeaderFault> {
     get_value(*result);
   }
 
+  static Task<void> set_event(Event& event) { co_return event.set(); }
+
+  void set_nodes_paused(bool is_paused) {
+    for (int index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.get_host(index).set_paused(is_paused);
+    }
+  }
+
+  void set_disks_hung(bool is_hung) {
+    for (int index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.get_host(index).get_disk().set_hung(is_hung);
+    }
+  }
+
   size_t count_records() {
     return static_cast<Partition&>(find_replica(leader_index)->get_state_machine())
         .get_tables()
@@ -148,7 +163,7 @@ class FileWatchTest : public testing::TestWithParam<LeaderFault> {
     return simulator.get_time() - start_time;
   }
 
-  Simulator simulator{1};
+  Simulator simulator{get_test_seeds(1).front()};
   SimulatedCluster cluster{simulator, make_options()};
   std::deque<WatchingClient> clients;
   const std::unique_ptr<Client> writer_client = cluster.connect_client("writer");
@@ -292,6 +307,91 @@ TEST_P(FileWatchTest, RecordsAreLoadedFromTheStore) {
   };
   EXPECT_EQ(simulator.run_task(cluster.get_host(leader_index), load_watcher_ids()),
             WatcherIds{observer->client.get_metadata_session().get_client_id()});
+}
+
+TEST_F(FileWatchTest, WriteThatIsCommittedNearItsDeadlineAwaitsTheWatcher) {
+  const auto observer = watch_file(add_client(), file);
+  Event commit_gate;
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(writer.get_runtime());
+  scope.spawn(detail::store_result(
+      writer.write_file(file, 9, Buffer::copy_from("x"), {.commit_gate = &commit_gate}), result));
+  simulator.run_for(50ms);
+  set_disks_hung(true);
+  run_task(writer, set_event(commit_gate));
+  simulator.run_for(1470ms);
+  set_disks_hung(false);
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 5s));
+  get_value(*result);
+  EXPECT_EQ(observer->size, 10);
+}
+
+TEST_F(FileWatchTest, WatcherThatReachesTheLeaderThroughARelayIsAwaited) {
+  const auto observer = watch_file(add_client(), file);
+  simulator.block_both_directions("client.0", cluster.get_host(leader_index).get_name());
+  simulator.run_for(10s);
+  observer->update_delay = {};
+  for (const uint64_t offset : {9, 19, 29}) {
+    get_value(run_task(writer, write_byte(file, offset)));
+    EXPECT_EQ(observer->size, offset + 1);
+    simulator.run_for(700ms);
+  }
+  EXPECT_EQ(cluster.sum_metric("metadata_watch_timeouts_total"), 0);
+}
+
+TEST_F(FileWatchTest, WatcherWhoseConnectionHasClosedGetsTheWholeTimeout) {
+  const auto observer = watch_file(add_client(), file);
+  clients.clear();
+  simulator.run_for(10ms);
+  EXPECT_GE(measure_truncation(file), kWatchTimeout);
+}
+
+TEST_F(FileWatchTest, PauseOfTheLeaderDoesNotCountTowardTheWatchTimeout) {
+  const auto observer = watch_file(add_client(), file);
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(writer.get_runtime());
+  scope.spawn(detail::store_result(write_byte(file, 9), result));
+  ASSERT_TRUE(simulator.run_until([&] { return observer->notification_count > 0; }, 5s));
+  set_nodes_paused(true);
+  simulator.run_for(kWatchTimeout + 100ms);
+  set_nodes_paused(false);
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 5s));
+  get_value(*result);
+  EXPECT_EQ(observer->size, 10);
+}
+
+TEST_F(FileWatchTest, WatchFailsIfThePartitionAnswersQueriesButCommitsNothing) {
+  WatchingClient& reader = add_client();
+  set_disks_hung(true);
+  const auto observer = std::make_shared<SizeObserver>(*reader.client, file);
+  EXPECT_TRUE(
+      is_transient_failure(run_task(*reader.client, reader.watcher.watch_file(file, observer))));
+  set_disks_hung(false);
+}
+
+TEST_F(FileWatchTest, FirstChangeAfterAnOutageAwaitsTheWatchers) {
+  std::vector<std::shared_ptr<SizeObserver>> observers(4);
+  for (auto& observer : observers) observer = watch_file(add_client(), file);
+  uint64_t size = 1;
+  for (const Duration outage_duration : {1200ms, 2100ms, 4500ms}) {
+    for (const bool is_restart : {false, true}) {
+      set_nodes_paused(true);
+      for (int index = 0; is_restart && index < cluster.get_node_count(); ++index) {
+        cluster.crash_node(index);
+      }
+      std::optional<Result<FileAttributes>> result;
+      TaskScope scope(writer.get_runtime());
+      scope.spawn(detail::store_result(writer.set_attributes(file, {.size = ++size}), result));
+      simulator.run_for(outage_duration);
+      set_nodes_paused(false);
+      for (int index = 0; is_restart && index < cluster.get_node_count(); ++index) {
+        get_value(cluster.start_node(index));
+      }
+      ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 30s));
+      get_value(*result);
+      for (const auto& observer : observers) EXPECT_EQ(observer->size, size);
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Faults, FileWatchTest,

@@ -7,6 +7,7 @@
 #include "admin/recovery/group_recovery.h"
 #include "admin/recovery/link_count_repair.h"
 #include "admin/recovery/repair_resumer.h"
+#include "client/file_watcher.h"
 #include "cluster/namespace_repair_state.h"
 #include "protocol/replication_methods.h"
 #include "simulation/maintenance/separate_groups_fixture.h"
@@ -51,6 +52,25 @@ class RecoveryTest : public SeparateGroupsFixture {
     get_value(run_as_writer(writer_->create_hard_link(file.inode_id, kRootInodeId, "link")));
     recover_from_lagging_voters();
     return file;
+  }
+
+  void start_cluster_without_spare_voters() {
+    options_.partition_count = 8;
+    // No other node can replace the members that are down.
+    options_.metadata_node_count = kVoterCount;
+    start_cluster_and_select_voters();
+  }
+
+  // kRecovered stays read-only until `lost_indexes_` return.
+  void recover_as_read_only() {
+    crash_nodes(lagging_indexes_);
+    crash_nodes(lost_indexes_);
+    start_nodes(lagging_indexes_);
+    simulator_.run_for(2s);
+    ASSERT_TRUE(is_ok(run_as_administrator(recover_controller(*admin_, ""))));
+    simulator_.run_for(6s);
+    ASSERT_TRUE(is_ok(run_as_administrator(recover_partition(*admin_, kRecovered, true))));
+    simulator_.run_for(5s);
   }
 
   bool has_pending_repair() { return is_repair_pending(get_view().get_map()->namespace_repair()); }
@@ -204,23 +224,39 @@ TEST_F(LostRecordTest, SegmentThatOnlyABackupNeedsIsAdopted) {
 }
 
 TEST_F(RecoveryTest, MembersThatReturnArePromotedWithoutThePeriodicAudit) {
-  options_.partition_count = 8;
-  // No other node can replace the members that are down.
-  options_.metadata_node_count = kVoterCount;
-  start_cluster_and_select_voters();
+  start_cluster_without_spare_voters();
   lagging_indexes_.push_back(lost_indexes_.back());
   lost_indexes_.pop_back();
-  crash_nodes(lagging_indexes_);
-  crash_nodes(lost_indexes_);
-  start_nodes(lagging_indexes_);
-  simulator_.run_for(2s);
-  ASSERT_TRUE(is_ok(run_as_administrator(recover_controller(*admin_, ""))));
-  simulator_.run_for(6s);
-  ASSERT_TRUE(is_ok(run_as_administrator(recover_partition(*admin_, kRecovered, true))));
-  simulator_.run_for(5s);
+  recover_as_read_only();
   start_nodes(lost_indexes_);
   EXPECT_TRUE(wait_until(
       [&] { return call_group(kRecovered, kCheckReplication).voter_count() == kVoterCount; }, 15s));
+}
+
+TEST_F(RecoveryTest, FileOfAReadOnlyPartitionIsWatchedAtOnce) {
+  struct CountingObserver final : FileWatcher::Observer {
+    Task<void> handle_registration(const proto::WatchedFileState&) override { co_return; }
+    Task<void> handle_change(const proto::WatchNotification&) override {
+      ++change_count;
+      co_return;
+    }
+    int change_count = 0;
+  };
+  start_cluster_without_spare_voters();
+  create_file_in_partition("file", kRecovered);
+  const FileHandle file = files_.at("file").handle;
+  simulator_.run_for(1s);
+  recover_as_read_only();
+  ASSERT_FALSE(run_as_writer(writer_->set_attributes(file, {.size = 1})));
+  FileWatcher watcher(*administrator_);
+  const auto observer = std::make_shared<CountingObserver>();
+  const TimePoint start_time = simulator_.get_time();
+  ASSERT_TRUE(is_ok(run_as_administrator(watcher.watch_file(file, observer))));
+  EXPECT_LT(simulator_.get_time(), start_time + 2s);
+  start_nodes(lost_indexes_);
+  ASSERT_TRUE(wait_until(
+      [&] { return run_as_writer(writer_->set_attributes(file, {.size = 2})).has_value(); }, 1min));
+  EXPECT_GT(observer->change_count, 0);
 }
 
 TEST_F(RecoveryTest, ControllerFinishesTheRepairOfAnInterruptedCommand) {
