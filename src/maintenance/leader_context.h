@@ -2,6 +2,7 @@
 
 #include "cluster/cluster_view.h"
 #include "maintenance/reclamation/compaction_policy.h"
+#include "maintenance/shared_maintenance.h"
 #include "metadata/segments/segment_table.h"
 #include "metadata/state/partition.h"
 #include "proto/node.pb.h"
@@ -19,6 +20,7 @@ struct LeaderContext {
   GroupClient& group_client;
   ClusterView& view;
   const MaintenanceOptions& options;
+  SharedMaintenance& shared;
   Replica& replica;
   Partition& partition;
   SegmentTable& table;

@@ -45,9 +45,15 @@ struct MaintenanceService::State {
     auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
     if (partition == nullptr) co_return;
     co_await view.get_change_queue().wait_until([&] { return view.get_map()->nodes_size() > 0; });
-    const LeaderContext context{
-        replica.get_runtime(),         rpc_client, group_client, view, options, replica, *partition,
-        partition->get_segment_table()};
+    const LeaderContext context{replica.get_runtime(),
+                                rpc_client,
+                                group_client,
+                                view,
+                                options,
+                                shared,
+                                replica,
+                                *partition,
+                                partition->get_segment_table()};
     // Otherwise repair would rebuild fragments that have only moved.
     const bool is_adoption_complete =
         !context.table.get_header().has_stale_locations() || co_await adopt_all_fragments(context);
@@ -78,6 +84,7 @@ struct MaintenanceService::State {
   GroupClient& group_client;
   ClusterView& view;
   MaintenanceOptions options;
+  SharedMaintenance shared{rpc_client.get_runtime(), group_client, view};
   PartitionMaintenance::Registry partitions;
 };
 

@@ -11,6 +11,8 @@
 namespace quorumfs {
 
 inline constexpr Duration kPartitionCallTimeout = 5s;
+// Of one node's pass over all partitions. The pass thus slows down when the partitions do.
+inline constexpr size_t kMaxConcurrentPartitionCalls = 8;
 
 // Calls a method that is idempotent, without hedging and with kPartitionCallTimeout.
 template <typename Request, typename Response>
@@ -34,6 +36,10 @@ Task<Result<Response>> query_partition(GroupClient& group_client, PartitionId pa
 
 // Each message names its partition.
 using PartitionErrors = std::map<PartitionId, Error>;
+
+inline Error make_partition_error(PartitionId partition_id, const Error& error) {
+  return {error.code, fmt::format("partition {}: {}", partition_id, error.message)};
+}
 
 inline Result<void> get_first_error(const PartitionErrors& errors) {
   if (errors.empty()) return {};
@@ -59,9 +65,7 @@ Task<void> run_for_partitions(std::set<PartitionId> partition_ids, PartitionErro
                               Function function) {
   const auto run_function = [&](PartitionId partition_id) -> Task<void> {
     const Result<void> result = co_await function(partition_id);
-    if (result) co_return;
-    errors[partition_id] = {result.error().code,
-                            fmt::format("partition {}: {}", partition_id, result.error().message)};
+    if (!result) errors[partition_id] = make_partition_error(partition_id, result.error());
   };
   TaskScope scope(Runtime::get_current());
   for (const PartitionId partition_id : partition_ids) {

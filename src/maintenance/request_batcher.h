@@ -41,13 +41,19 @@ class RequestBatcher {
     size_t index_;
   };
 
-  // A batch is sent `delay` after its first item was submitted.
-  RequestBatcher(Runtime& runtime, size_t max_batch_length, Duration delay, Sender sender)
+  // A batch is sent `delay` after its first item was submitted. It keeps growing while
+  // `max_running_count` others await their answers.
+  RequestBatcher(Runtime& runtime, size_t max_batch_length, Duration delay, Sender sender,
+                 size_t max_running_count = SIZE_MAX)
       : runtime_(runtime),
         max_batch_length_(max_batch_length),
         delay_(delay),
         sender_(std::move(sender)),
+        running_slots_(max_running_count),
         tasks_(runtime) {}
+
+  // Applies to later batches.
+  void set_delay(Duration delay) { delay_ = delay; }
 
   Future submit_item(Destination destination, Item item) {
     std::shared_ptr<Batch>& batch = unsent_batches_[destination];
@@ -62,6 +68,7 @@ class RequestBatcher {
  private:
   Task<void> send_batch(Destination destination, std::shared_ptr<Batch> batch) {
     co_await runtime_.sleep_for(delay_);
+    const auto permit = co_await running_slots_.acquire();
     const auto unsent = unsent_batches_.find(destination);
     if (unsent != unsent_batches_.end() && unsent->second == batch) unsent_batches_.erase(unsent);
     const size_t item_count = batch->items.size();
@@ -78,6 +85,7 @@ class RequestBatcher {
   Duration delay_;
   Sender sender_;
   std::map<Destination, std::shared_ptr<Batch>> unsent_batches_;
+  Semaphore running_slots_;
   TaskScope tasks_;
 };
 

@@ -51,35 +51,43 @@ ReferenceQuery make_reference_query(const proto::SegmentRecord& record,
               : list_all_partitions(map)};
 }
 
+Task<Result<void>> add_partition_references(GroupClient& group_client, PartitionId partition_id,
+                                            std::vector<ReferenceTarget> targets,
+                                            RequestBudget* budget) {
+  std::vector<SegmentId> segment_ids(targets.size());
+  std::ranges::transform(targets, segment_ids.begin(), &ReferenceTarget::segment_id);
+  ReferenceCursor cursor(group_client, partition_id, std::move(segment_ids),
+                         /*includes_extents=*/false);
+  while (!cursor.is_at_end()) {
+    if (budget != nullptr) co_await budget->acquire_request();
+    size_t index = cursor.get_next_index();
+    QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
+    for (const proto::SegmentUsage& usage : page.segments()) {
+      QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(usage.ranges()));
+      SegmentReferences& total = *targets[index++].total;
+      total.ranges.add(ranges);
+      total.has_unconfirmed_swap |= usage.has_unconfirmed_swap();
+      total.live_bytes += usage.live_bytes();
+      total.is_closed &= get_segment_epoch(usage.segment_id()) < page.commit_watermark();
+      total.lowest_watermark = std::min(total.lowest_watermark, page.commit_watermark());
+      if (usage.extent_count() > 0 || usage.has_unconfirmed_swap())
+        total.referring_partition_ids.insert(partition_id);
+    }
+  }
+  co_return Result<void>();
+}
+
 Task<std::vector<std::optional<SegmentReferences>>> query_references(
-    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors) {
+    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors,
+    RequestBudget* budget) {
   std::vector<SegmentReferences> totals(queries.size());
-  const auto add_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
-    std::vector<SegmentId> segment_ids;
-    std::vector<size_t> query_indexes;
+  const auto add_partition = [&](PartitionId partition_id) {
+    std::vector<ReferenceTarget> targets;
     for (size_t i = 0; i < queries.size(); ++i) {
-      if (!queries[i].partition_ids.contains(partition_id)) continue;
-      segment_ids.push_back(queries[i].segment_id);
-      query_indexes.push_back(i);
+      if (queries[i].partition_ids.contains(partition_id))
+        targets.push_back({queries[i].segment_id, &totals[i]});
     }
-    ReferenceCursor cursor(group_client, partition_id, std::move(segment_ids),
-                           /*includes_extents=*/false);
-    while (!cursor.is_at_end()) {
-      size_t index = cursor.get_next_index();
-      QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
-      for (const proto::SegmentUsage& usage : page.segments()) {
-        QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(usage.ranges()));
-        SegmentReferences& total = totals[query_indexes[index++]];
-        total.ranges.add(ranges);
-        total.has_unconfirmed_swap |= usage.has_unconfirmed_swap();
-        total.live_bytes += usage.live_bytes();
-        total.is_closed &= get_segment_epoch(usage.segment_id()) < page.commit_watermark();
-        total.lowest_watermark = std::min(total.lowest_watermark, page.commit_watermark());
-        if (usage.extent_count() > 0 || usage.has_unconfirmed_swap())
-          total.referring_partition_ids.insert(partition_id);
-      }
-    }
-    co_return Result<void>();
+    return add_partition_references(group_client, partition_id, std::move(targets), budget);
   };
   co_await run_for_partitions(list_queried_partitions(queries), errors, add_partition);
   std::vector<std::optional<SegmentReferences>> answers(queries.size());

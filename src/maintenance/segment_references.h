@@ -6,6 +6,7 @@
 
 #include "common/range_set.h"
 #include "maintenance/partition_calls.h"
+#include "maintenance/request_budget.h"
 #include "proto/metadata.pb.h"
 #include "proto/segments.pb.h"
 
@@ -54,10 +55,21 @@ class ReferenceCursor {
   uint64_t next_fragment_offset_ = 0;
 };
 
+struct ReferenceTarget {
+  SegmentId segment_id = 0;
+  SegmentReferences* total = nullptr;
+};
+
+// Adds the references of one partition to each of `targets`. A null `budget` is unlimited.
+Task<Result<void>> add_partition_references(GroupClient& group_client, PartitionId partition_id,
+                                            std::vector<ReferenceTarget> targets,
+                                            RequestBudget* budget);
+
 // Returns one answer per query, or nullopt if one of its partitions failed. See
 // run_for_partitions() for `errors`.
 Task<std::vector<std::optional<SegmentReferences>>> query_references(
-    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors);
+    GroupClient& group_client, std::vector<ReferenceQuery> queries, PartitionErrors& errors,
+    RequestBudget* budget = nullptr);
 
 std::set<PartitionId> list_queried_partitions(const std::vector<ReferenceQuery>& queries);
 

@@ -8,12 +8,13 @@ namespace quorumfs {
 
 // Methods of the group kControllerGroupId, called through GroupClient.
 
-// Registers the node or keeps it up.
+// Registers the node or keeps it up. It does not queue, because a busy leader that marked healthy
+// nodes as down would add their repair to its load.
 // Errors: kConflict (another cluster, or a clone); kNotPermitted (the node was removed);
 // kAlreadyExists (a process at another address has the same id); kInvalidArgument;
 // kUnsupportedVersion.
 inline constexpr GroupMethod<proto::HeartbeatRequest, proto::ClusterMapUpdate> kHeartbeat{
-    {600, "heartbeat", Access::kNode}, Routing::kLeader};
+    {600, "heartbeat", Access::kNode, Queueing::kNone}, Routing::kLeader};
 // Returns an epoch above every epoch that was announced before the call.
 inline constexpr GroupMethod<proto::Empty, proto::RaiseEpochResponse> kRaiseEpoch{
     {601, "raise_epoch", Access::kNode}, Routing::kLeader};

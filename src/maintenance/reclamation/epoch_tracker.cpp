@@ -18,24 +18,30 @@ EpochTracker::EpochTracker(const LeaderContext& context, SpaceMonitor& space)
     : context_(context), space_(space), tasks_(context.runtime) {
   tasks_.spawn(raise_watermarks());
   tasks_.spawn(poll_watermarks());
+  tasks_.spawn(follow_watermark_cache());
   tasks_.spawn(request_epochs());
 }
 
 Task<Result<void>> EpochTracker::refresh_closed_epoch() {
-  Epoch lowest_watermark = std::numeric_limits<Epoch>::max();
-  const auto read_watermark = [&](PartitionId partition_id) -> Task<Result<void>> {
-    QFS_CO_ASSIGN_OR_RETURN(
-        const proto::PartitionStatistics statistics,
-        co_await query_partition(context_.group_client, partition_id, kGetPartitionStatistics));
-    lowest_watermark = std::min(lowest_watermark, statistics.commit_watermark());
-    co_return Result<void>();
-  };
-  QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(context_.view, read_watermark));
-  if (lowest_watermark > closed_epoch_) {
-    closed_epoch_ = lowest_watermark;
-    closed_epoch_raised_.notify_all();
+  const Result<void> result = co_await context_.shared.watermarks.refresh_watermarks(
+      context_.partition.get_commit_watermark());
+  update_closed_epoch();
+  co_return result;
+}
+
+void EpochTracker::update_closed_epoch() {
+  const Epoch lowest_watermark = context_.shared.watermarks.get_lowest_watermark();
+  if (lowest_watermark <= closed_epoch_) return;
+  closed_epoch_ = lowest_watermark;
+  closed_epoch_raised_.notify_all();
+}
+
+// The leaders on a node thus seal their segments together, and share the queries for that.
+Task<void> EpochTracker::follow_watermark_cache() {
+  while (true) {
+    co_await context_.shared.watermarks.get_change_queue().wait();
+    update_closed_epoch();
   }
-  co_return Result<void>();
 }
 
 void EpochTracker::request_closure(SegmentId segment_id) {

@@ -22,12 +22,14 @@ class EpochTracker {
   // Notified when more segments may be closed.
   WaitQueue& get_closure_queue() { return closed_epoch_raised_; }
 
-  // Reads every partition's watermark now.
+  // Reads the watermarks that are not known to have reached this partition's.
   Task<Result<void>> refresh_closed_epoch();
   // Asks the controller for a new epoch soon, unless the epoch of `segment_id` has ended.
   void request_closure(SegmentId segment_id);
 
  private:
+  void update_closed_epoch();
+  Task<void> follow_watermark_cache();
   Task<void> raise_watermarks();
   Task<void> poll_watermarks();
   Task<void> request_epochs();

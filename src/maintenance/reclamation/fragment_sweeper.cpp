@@ -136,9 +136,8 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
     }
   }
   if (segment_ids.empty()) co_return fragments;
-  QFS_CO_ASSIGN_OR_RETURN(
-      const std::vector<SegmentReferences> references,
-      co_await collect_references(context_.group_client, context_.view, segment_ids));
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<SegmentReferences> references,
+                          co_await context_.shared.references.collect_references(segment_ids));
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::DeletionConstraints constraints,
       co_await query_partition(context_.group_client, kControllerGroupId, kGetDeletionConstraints));
@@ -186,6 +185,7 @@ Task<void> FragmentSweeper::drain_queue(NodeId node_id) {
 
 Task<Result<SegmentId>> FragmentSweeper::sweep_page(NodeId node_id, SegmentId start_id,
                                                     bool& is_partial) {
+  co_await context_.shared.storage_budget.acquire_request();
   QFS_CO_ASSIGN_OR_RETURN(
       const proto::ListFragmentsResponse page,
       co_await list_and_adopt_fragments(context_, node_id, start_id, kPageLength));

@@ -40,6 +40,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTra
       tasks_(context.runtime) {
   tasks_.spawn(sweep_periodically());
   tasks_.spawn(mark_periodically());
+  tasks_.spawn(mark_after_closures());
   tasks_.spawn(confirm_swaps_periodically());
   start_rewrites();
 }
@@ -85,6 +86,14 @@ Task<void> Reclaimer::mark_periodically() {
     co_await space_.sleep_for_scaled_delay(draw_pass_delay());
     if (space_.is_space_low()) close_open_segments();
     log_failure("forwarding hints", co_await marker_.forward_hints());
+    log_failure("marking", co_await marker_.mark_segments());
+  }
+}
+
+// The first marks then share a round of reference queries with the seals.
+Task<void> Reclaimer::mark_after_closures() {
+  while (context_.options.is_reclamation_enabled) {
+    co_await epochs_.get_closure_queue().wait();
     log_failure("marking", co_await marker_.mark_segments());
   }
 }

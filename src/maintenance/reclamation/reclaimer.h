@@ -33,6 +33,7 @@ class Reclaimer {
 
   Task<void> sweep_periodically();
   Task<void> mark_periodically();
+  Task<void> mark_after_closures();
   Task<void> confirm_swaps_periodically();
   Task<Result<void>> confirm_recorded_swaps();
   // Uniform over two intervals, so that even a short leadership gets a share of the passes.

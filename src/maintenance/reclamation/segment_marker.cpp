@@ -124,7 +124,8 @@ Task<Result<void>> SegmentMarker::mark_batch(std::vector<SegmentTable::MarkReque
       marks.back().recorded_watermark = record->referring_partitions().watermark();
     }
   }
-  const auto answers = co_await query_references(context_.group_client, std::move(queries), errors);
+  const auto answers =
+      co_await context_.shared.references.query_references(std::move(queries), errors);
   // `map` may predate a backup or a rollback. The constraints are read after the references, so a
   // backup that starts later cannot refer to a segment that has none.
   proto::DeletionConstraints constraints;

@@ -19,9 +19,11 @@ proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index) {
   return fragment;
 }
 
-FragmentProber::FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view)
+FragmentProber::FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view,
+                               RequestBudget* budget)
     : rpc_client_(rpc_client),
       cluster_view_(cluster_view),
+      budget_(budget),
       batcher_(rpc_client.get_runtime(), kMaxBatchLength, kBatchDelay,
                std::bind_front(&FragmentProber::fetch_ranges, this)) {}
 
@@ -66,6 +68,7 @@ Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
   proto::GetDurableRangesRequest request;
   request.mutable_fragments()->Add(fragments.begin(), fragments.end());
   const TimePoint start_time = rpc_client_.get_runtime().get_time();
+  if (budget_ != nullptr) budget_->charge_request(start_time);
   const auto response = co_await rpc_client_.call(
       *cluster_view_.find_peer(node_id), kGetDurableRanges, request, start_time + kProbeTimeout);
   if (has_error(response, ErrorCode::kTooLarge)) {

@@ -6,6 +6,7 @@
 #include "common/circuit_breaker.h"
 #include "maintenance/repair/segment_snapshot.h"
 #include "maintenance/request_batcher.h"
+#include "maintenance/request_budget.h"
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -17,7 +18,8 @@ class FragmentProber {
  public:
   static constexpr Duration kProbeTimeout = 3s;
 
-  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view);
+  // Each request is charged to `budget`, unless that is null.
+  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view, RequestBudget* budget = nullptr);
 
   // Nodes that the cluster map does not call up are not asked. A node whose last request failed is
   // asked, but delays the result only briefly.
@@ -47,6 +49,7 @@ class FragmentProber {
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
+  RequestBudget* budget_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
   RequestBatcher<NodeId, proto::FragmentId, Answer> batcher_;
 };

@@ -17,8 +17,8 @@ constexpr std::array<size_t, 2> kMaxRunningChecks = {1024, 128};
 // The checks that start in one turn share their probe requests. With a turn for each check, a busy
 // leader would send one request per fragment.
 constexpr int kChecksPerTurn = 32;
-constexpr size_t kMaxReferenceBatchLength = 256;
-constexpr Duration kReferenceBatchDelay = 20ms;
+constexpr size_t kMaxRetentionBatchLength = 256;
+constexpr Duration kRetentionBatchDelay = 20ms;
 constexpr Duration kImmediateDelay = 20ms;
 constexpr Duration kAwaitedCheckInterval = 1s;
 // Multiples of the check interval: for a segment that did not change, for a sealed one that cannot
@@ -108,13 +108,8 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
     : context_(context),
       epochs_(epochs),
       sweeper_(sweeper),
-      prober_(context.rpc_client, context.view),
-      reference_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
-                         [&context](int, std::vector<SegmentId> segment_ids) {
-                           return collect_references(context.group_client, context.view,
-                                                     std::move(segment_ids));
-                         }),
-      retention_batcher_(context.runtime, kMaxReferenceBatchLength, kReferenceBatchDelay,
+      prober_(context.rpc_client, context.view, &context.shared.storage_budget),
+      retention_batcher_(context.runtime, kMaxRetentionBatchLength, kRetentionBatchDelay,
                          [&context](int, auto records) {
                            return query_backup_coverage(context, std::move(records));
                          }),
@@ -161,10 +156,14 @@ void SegmentMonitor::request_move(SegmentId segment_id, const proto::FragmentLoc
 
 void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
   for (auto& [segment_id, segment] : segments_) {
-    if (segment.health.unavailable_bytes > 0) {
+    const SegmentHealth& health = segment.health;
+    // An empty segment has no incomplete fragments.
+    const bool is_empty_and_unanswered = health.recoverable_bytes == 0 && health.redundancy &&
+                                         health.redundancy->incarnations.size() < kShardCount;
+    if (health.unavailable_bytes > 0 || is_empty_and_unanswered) {
       schedule_check(segment_id, segment, context_.runtime.get_time());
     }
-    for (const auto& [shard_index, fragment] : segment.health.incomplete_fragments) {
+    for (const auto& [shard_index, fragment] : health.incomplete_fragments) {
       if (fragment.node_id == node_id)
         schedule_check(segment_id, segment, context_.runtime.get_time());
     }
@@ -282,7 +281,8 @@ Task<void> SegmentMonitor::dispatch_checks() {
   while (true) {
     const TimePoint now = context_.runtime.get_time();
     waits_.remove_expired_waits(now);
-    const Deadline start_time = std::min(get_next_start_time(0), get_next_start_time(1));
+    const Deadline start_time = std::max(std::min(get_next_start_time(0), get_next_start_time(1)),
+                                         context_.shared.storage_budget.get_available_time(now));
     if (start_time > now) {
       co_await queues_changed_.wait(start_time);
       continue;
@@ -449,7 +449,7 @@ Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& 
                                                     SegmentAssessment& assessment,
                                                     SegmentHealth& health) {
   const Result<SegmentReferences> references =
-      co_await reference_batcher_.submit_item(0, record.layout().segment_id()).take_answer();
+      co_await context_.shared.references.collect_segment_references(record.layout().segment_id());
   const RangeSet ranges = references ? references->ranges : assessment.recoverable_ranges;
   health.settled_ranges.add(ranges);
   health.observed_ranges.add(ranges);
@@ -474,7 +474,7 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
 
   const SegmentId segment_id = record.layout().segment_id();
   const Result<SegmentReferences> references =
-      co_await reference_batcher_.submit_item(0, segment_id).take_answer();
+      co_await context_.shared.references.collect_segment_references(segment_id);
   if (!references) {
     // Unknown counts as missing.
     RangeSet unknown_ranges =

@@ -98,7 +98,6 @@ class SegmentMonitor {
   EpochTracker& epochs_;
   FragmentSweeper& sweeper_;
   FragmentProber prober_;
-  RequestBatcher<int, SegmentId, SegmentReferences> reference_batcher_;
   // Tells whether a segment has a holder, from its record and its `are_fragments_deleted`.
   RequestBatcher<int, std::pair<proto::SegmentRecord, bool>, bool> retention_batcher_;
   CheckObserver check_observer_;

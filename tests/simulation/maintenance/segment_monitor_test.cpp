@@ -41,8 +41,9 @@ class SegmentMonitorTest : public MaintenanceFixture {
     auto& partition = dynamic_cast<Partition&>(replica->get_state_machine());
     const auto client = cluster_->connect_client(host.get_name());
     GroupClient group_client(client->get_rpc_client(), client->get_cluster_view());
+    SharedMaintenance shared(host, group_client, client->get_cluster_view());
     const Monitor monitor{{host, client->get_rpc_client(), group_client, client->get_cluster_view(),
-                           options_.node.maintenance, *replica, partition,
+                           options_.node.maintenance, shared, *replica, partition,
                            partition.get_segment_table()}};
     Counts totals;
     Counts peaks;

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "maintenance/reclamation/watermark_cache.h"
+#include "maintenance/reference_collector.h"
+
+namespace quorumfs {
+
+// What the leaders on one node share, so that the node's background requests do not grow with the
+// number of partitions that it leads, and an election repeats none of them.
+struct SharedMaintenance {
+  // The night's load needs about 300.
+  static constexpr double kStorageRequestsPerSecond = 2000;
+
+  SharedMaintenance(Runtime& runtime, GroupClient& group_client, const ClusterView& view)
+      : references(runtime, group_client, view), watermarks(group_client, view) {}
+
+  ReferenceCollector references;
+  WatermarkCache watermarks;
+  // For probes and listings of fragments.
+  RequestBudget storage_budget{kStorageRequestsPerSecond};
+};
+
+}  // namespace quorumfs
