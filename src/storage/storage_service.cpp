@@ -20,6 +20,8 @@ constexpr int kMaxSourceCount = 64;
 // A bound takes at most 5 bytes, so the ranges of a response fit in one message.
 constexpr size_t kMaxResponseRangeCount = 1 << 20;
 constexpr Duration kMetricsInterval = 5s;
+// Exceeds the time after which an owner repeats a failed repair.
+constexpr Duration kRepairRefusalLifetime = 1min;
 
 // `message` is a FragmentId, or a request with the same two fields.
 template <typename Message>
@@ -119,6 +121,7 @@ class DiskStorageService final : public StorageService {
     const auto disk_count = static_cast<uint32_t>(disks_.get_disks().size());
     StorageStatus status{.disk_count = disk_count, .failed_disk_count = disk_count};
     uint64_t change_count = 0;
+    uint64_t free_bytes = 0;
     for (const auto& disk : disks_.get_disks()) {
       if (!disk) continue;
       change_count += disk->get_change_count();
@@ -132,7 +135,11 @@ class DiskStorageService final : public StorageService {
       status.fragment_count += space.get_fragment_count();
       status.is_reserve_exhausted &= space.is_reserve_exhausted();
       status.is_repair_space_exhausted &= space.get_available_bytes(SpaceClass::kRepair) == 0;
+      free_bytes += space.get_available_bytes(SpaceClass::kReserve);
     }
+    // A fragment can exceed the reserve of a small node. Rebalancing then frees space on it.
+    status.is_repair_space_exhausted |=
+        free_bytes < refused_repair_bytes_ && runtime_.get_time() < repair_refusal_expiry_;
     const uint64_t byte_limit =
         get_client_byte_limit(view_.get_map()->space_limits(), status.usable_bytes);
     status.available_bytes =
@@ -285,12 +292,17 @@ class DiskStorageService final : public StorageService {
         SourceReader sources,
         SourceReader::create(client_, view_, key,
                              {request.sources().begin(), request.sources().end()}, request_check));
-    QFS_CO_RETURN_IF_ERROR(co_await rebuilder_.rebuild_fragment(
+    const uint64_t length = ranges.get_total_length();
+    const Result<void> result = co_await rebuilder_.rebuild_fragment(
         key, std::move(ranges), std::move(sources),
         {request.is_repair() ? BackgroundClass::kRepair : BackgroundClass::kBackfill,
          request.urgency()},
-        context.deadline));
-    co_return proto::Empty();
+        context.deadline);
+    if (request.is_repair() && has_error(result, ErrorCode::kNoSpace)) {
+      refused_repair_bytes_ = length;
+      repair_refusal_expiry_ = runtime_.get_time() + kRepairRefusalLifetime;
+    }
+    co_return result.map([] { return proto::Empty(); });
   }
 
   Task<Result<proto::Empty>> handle_drop_blocks(proto::ReadFragmentRequest request,
@@ -364,6 +376,9 @@ class DiskStorageService final : public StorageService {
   ClusterView& view_;
   StorageOptions options_;
   uint64_t first_incarnation_;
+  // Of the last repair step that did not fit.
+  uint64_t refused_repair_bytes_ = 0;
+  TimePoint repair_refusal_expiry_;
   std::map<size_t, Error> open_errors_;
   DamageHandler damage_handler_ = [](SegmentId, bool) {};
   ParityChecker parity_checker_ = [](SegmentId, ScrubThrottle) -> Task<void> { co_return; };

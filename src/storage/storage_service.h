@@ -29,7 +29,7 @@ struct StorageStatus {
   bool is_full = false;
   // DiskSpace::is_reserve_exhausted() holds for every disk.
   bool is_reserve_exhausted = true;
-  // No disk has space for SpaceClass::kRepair.
+  // No disk has space for SpaceClass::kRepair, or a recent repair needs more.
   bool is_repair_space_exhausted = true;
   uint32_t disk_count = 0;
   uint32_t failed_disk_count = 0;

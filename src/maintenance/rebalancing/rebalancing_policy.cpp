@@ -30,7 +30,7 @@ UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map) {
   }
   if (total_capacity == 0) return {};
   const auto [emptiest, fullest] = std::ranges::minmax(nodes, {}, [](const auto* node) {
-    return std::pair(node->used_percent(), node->is_repair_space_exhausted());
+    return std::pair(node->is_repair_space_exhausted(), node->used_percent());
   });
   UnbalancedNodes result;
   for (const proto::NodeRecord* node : nodes) {

@@ -2,7 +2,6 @@
 #include "common/saturating_arithmetic.h"
 #include "protocol/controller_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -154,9 +153,7 @@ TEST_P(RepairReserveTest, NodeAboveTheMeanUsageReceivesFragmentsThatBlockRepair)
 TEST_P(RepairReserveTest, FragmentLargerThanTheFreeSpaceOfItsTargetsIsRepaired) {
   // This is more than 4% of a target's capacity, and less than a fragment.
   start_blocked_repair(/*target_free_bytes=*/52 << 10);
-  const auto result = wait_for_backfill(1min);
-  check_intermittent_issue(result.has_value(), "repair stalls on very small nodes",
-                           is_ok(result).message());
+  expect_full_redundancy();
 }
 
 TEST_P(RepairReserveTest, WriterLeavesSpaceForPendingRepairOfFourRemovedNodes) {
