@@ -65,3 +65,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $value | humanizePercentage }} of the capacity can still be written'
+      - alert: QuorumfsVolumeNearByteLimit
+        expr: max by (volume_id, path) (quorumfs_volume_used_bytes >= 0.9 * quorumfs_volume_limit_bytes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The volume {{ $labels.path }} uses at least 90% of its byte limit'
+      - alert: QuorumfsVolumeNearInodeLimit
+        expr: max by (volume_id, path) (quorumfs_volume_used_inodes >= 0.9 * quorumfs_volume_limit_inodes)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The volume {{ $labels.path }} uses at least 90% of its inode limit'

@@ -81,6 +81,28 @@ void bind_file(py::module_& module) {
                      py::arg("offset"), py::arg("whence") = SEEK_SET);
 }
 
+void bind_volume_types(py::module_& module) {
+  module.attr("NO_LIMIT") = kNoLimit;
+  py::class_<VolumeLimits>(module, "VolumeLimits")
+      .def(py::init<std::optional<uint64_t>, std::optional<uint64_t>>())
+      .def_readonly("byte_limit", &VolumeLimits::byte_limit)
+      .def_readonly("inode_limit", &VolumeLimits::inode_limit);
+  py::class_<Volume>(module, "Volume")
+      .def_property_readonly(
+          "path",
+          [](const Volume& volume) {
+            return py::module_::import("os").attr("fsdecode")(py::bytes(volume.path));
+          })
+      .def_readonly("volume_id", &Volume::volume_id)
+      .def_readonly("is_converting", &Volume::is_converting)
+      .def_readonly("limits", &Volume::limits)
+      .def_readonly("user_limits", &Volume::user_limits);
+  py::class_<Usage>(module, "Usage")
+      .def_readonly("used_bytes", &Usage::used_bytes)
+      .def_readonly("inode_count", &Usage::inode_count);
+  py::class_<VolumeUsage, Usage>(module, "VolumeUsage").def_readonly("users", &VolumeUsage::users);
+}
+
 void bind_file_system(py::module_& module) {
   py::class_<FileSystem>(module, "FileSystem")
       .def(py::init(
@@ -101,6 +123,12 @@ void bind_file_system(py::module_& module) {
       .def("list_directory", &FileSystem::list_directory, ReleaseGil())
       .def("create_symlink", &FileSystem::create_symlink, ReleaseGil())
       .def("create_hard_link", &FileSystem::create_hard_link, ReleaseGil())
+      .def("list_volumes", &FileSystem::list_volumes, ReleaseGil())
+      .def("get_volume_usage", &FileSystem::get_volume_usage, ReleaseGil())
+      .def("create_volume", &FileSystem::create_volume, ReleaseGil())
+      .def("convert_to_volume", &FileSystem::convert_to_volume, ReleaseGil())
+      .def("set_volume_limits", &FileSystem::set_volume_limits, ReleaseGil())
+      .def("delete_volume", &FileSystem::delete_volume, ReleaseGil())
       .def("read_symlink", [](const FileSystem& file_system, const std::string& path) {
         std::string target;
         {
@@ -139,6 +167,7 @@ PYBIND11_MODULE(_native, module) {
       .def_property_readonly("name",
                              [](const DirectoryEntry& entry) { return py::bytes(entry.name); });
   bind_file(module);
+  bind_volume_types(module);
   bind_file_system(module);
 }
 

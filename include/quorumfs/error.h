@@ -13,6 +13,7 @@ namespace quorumfs::api {
 //   unavailable      EIO        Not applied, and never will be. Too few nodes answered.
 //   overloaded       EIO        Not applied, and never will be. Retry after a delay.
 //   no_space         ENOSPC     Not applied, and never will be.
+//   quota_exceeded   EDQUOT     Not applied, and never will be. The volume or owner is at a limit.
 //   outcome_unknown  ETIMEDOUT  Applied wholly or not at all. It is settled before the next
 //                               operation on the file through the same FileSystem.
 //

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -48,6 +49,36 @@ enum class IfExists {
   kTruncate,
   // Empties the file and ends its generation: writes through other handles get FileGoneError.
   kRecreate,
+};
+
+// In FileSystem::set_volume_limits(), removes a limit.
+inline constexpr uint64_t kNoLimit = UINT64_MAX;
+
+struct VolumeLimits {
+  std::optional<uint64_t> byte_limit;
+  std::optional<uint64_t> inode_limit;
+};
+
+struct Volume {
+  std::string path;
+  uint64_t volume_id = 0;
+  bool is_converting = false;
+  // An absent limit is unlimited.
+  VolumeLimits limits;
+  // By uid.
+  std::map<uint32_t, VolumeLimits> user_limits;
+};
+
+struct Usage {
+  // As in st_blocks: without holes, and rounded up to 512 bytes per file.
+  uint64_t used_bytes = 0;
+  uint64_t inode_count = 0;
+};
+
+// Without nested volumes.
+struct VolumeUsage : Usage {
+  // By uid.
+  std::map<uint32_t, Usage> users;
 };
 
 namespace detail {
@@ -122,6 +153,18 @@ class FileSystem {
   void create_symlink(const std::string& target, const std::string& path) const;
   std::string read_symlink(const std::string& path) const;
   void create_hard_link(const std::string& existing_path, const std::string& new_path) const;
+
+  // The `path` of a volume is that of its root. Returns the volumes in path order.
+  std::vector<Volume> list_volumes() const;
+  VolumeUsage get_volume_usage(const std::string& path) const;
+  // These four throw unauthenticated unless the configuration has the node key as admin_key_file.
+  void create_volume(const std::string& path, uint32_t permissions = 0755) const;
+  // Makes an existing directory a volume, without moving data. Repeat it after an interruption.
+  void convert_to_volume(const std::string& path) const;
+  // An absent limit is unchanged. With `uid`, the limits apply to the files of that owner.
+  void set_volume_limits(const std::string& path, const VolumeLimits& limits,
+                         std::optional<uint32_t> uid = std::nullopt) const;
+  void delete_volume(const std::string& path, bool removes_contents = false) const;
 
  private:
   std::shared_ptr<detail::Session> session_;

@@ -5,13 +5,16 @@
         frame.write(pixels)  # Durable when it returns.
 """
 
-from quorumfs._native import MAX_TRANSFER_BYTES, FileStatus
+from quorumfs._native import (
+    MAX_TRANSFER_BYTES, NO_LIMIT, FileStatus, Usage, Volume, VolumeLimits, VolumeUsage,
+)
 from quorumfs.errors import FileGoneError, OutcomeUnknownError, PartialWriteError, UnavailableError
 from quorumfs.file import File
 from quorumfs.file_system import FileSystem
 
 __all__ = [
     "MAX_TRANSFER_BYTES",
+    "NO_LIMIT",
     "File",
     "FileGoneError",
     "FileStatus",
@@ -19,4 +22,8 @@ __all__ = [
     "OutcomeUnknownError",
     "PartialWriteError",
     "UnavailableError",
+    "Usage",
+    "Volume",
+    "VolumeLimits",
+    "VolumeUsage",
 ]

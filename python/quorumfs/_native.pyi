@@ -3,6 +3,7 @@ import enum
 from _typeshed import ReadableBuffer, WriteableBuffer
 
 MAX_TRANSFER_BYTES: int
+NO_LIMIT: int
 
 class IfExists(enum.Enum):
     FAIL = ...
@@ -23,6 +24,25 @@ class FileStatus:
 
 class DirectoryEntry:
     name: bytes
+
+class VolumeLimits:
+    byte_limit: int | None
+    inode_limit: int | None
+    def __init__(self, byte_limit: int | None, inode_limit: int | None, /) -> None: ...
+
+class Volume:
+    path: str
+    volume_id: int
+    is_converting: bool
+    limits: VolumeLimits
+    user_limits: dict[int, VolumeLimits]
+
+class Usage:
+    used_bytes: int
+    inode_count: int
+
+class VolumeUsage(Usage):
+    users: dict[int, Usage]
 
 class File:
     def write(self, offset: int, data: ReadableBuffer, /) -> None: ...
@@ -63,3 +83,9 @@ class FileSystem:
     def create_symlink(self, target: bytes, path: bytes, /) -> None: ...
     def read_symlink(self, path: bytes, /) -> bytes: ...
     def create_hard_link(self, existing_path: bytes, new_path: bytes, /) -> None: ...
+    def list_volumes(self) -> list[Volume]: ...
+    def get_volume_usage(self, path: bytes, /) -> VolumeUsage: ...
+    def create_volume(self, path: bytes, permissions: int, /) -> None: ...
+    def convert_to_volume(self, path: bytes, /) -> None: ...
+    def set_volume_limits(self, path: bytes, limits: VolumeLimits, uid: int | None, /) -> None: ...
+    def delete_volume(self, path: bytes, removes_contents: bool, /) -> None: ...

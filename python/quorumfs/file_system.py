@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from typing import IO, Literal, cast, overload
 
 from quorumfs import _native
-from quorumfs._native import FileStatus, IfExists
+from quorumfs._native import NO_LIMIT, FileStatus, IfExists, Volume, VolumeLimits, VolumeUsage
 from quorumfs.file import File
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -126,3 +126,40 @@ class FileSystem:
 
     def readlink(self, path: Path) -> str:
         return os.fsdecode(self._client.read_symlink(os.fsencode(path)))
+
+    def list_volumes(self) -> list[Volume]:
+        """Returns the volumes in the order of their paths."""
+        return self._client.list_volumes()
+
+    def get_volume_usage(self, path: Path) -> VolumeUsage:
+        return self._client.get_volume_usage(os.fsencode(path))
+
+    def create_volume(self, path: Path, permissions: int = 0o755) -> None:
+        """This and the following methods need admin_key_file in the configuration."""
+        self._client.create_volume(os.fsencode(path), permissions)
+
+    def convert_to_volume(self, path: Path) -> None:
+        """Makes an existing directory a volume. Repeat it after an interruption."""
+        self._client.convert_to_volume(os.fsencode(path))
+
+    def set_volume_limits(
+        self,
+        path: Path,
+        *,
+        byte_limit: int | None = None,
+        inode_limit: int | None = None,
+        uid: int | None = None,
+    ) -> None:
+        """None keeps a limit, and NO_LIMIT removes it. `uid` selects the files of one owner."""
+        for name, value, max_value in [
+            ("byte_limit", byte_limit, NO_LIMIT),
+            ("inode_limit", inode_limit, NO_LIMIT),
+            ("uid", uid, 2**32 - 1),
+        ]:
+            if value is not None and not 0 <= value <= max_value:
+                raise ValueError(f"{name} is {value}, expected 0 to {max_value}")
+        limits = VolumeLimits(byte_limit, inode_limit)
+        self._client.set_volume_limits(os.fsencode(path), limits, uid)
+
+    def delete_volume(self, path: Path, *, recursive: bool = False) -> None:
+        self._client.delete_volume(os.fsencode(path), recursive)

@@ -31,16 +31,7 @@ Task<Result<void>> run_after_first_map(MapSubscriber& subscriber, ClusterConnect
 Result<void> connect_and_run(const std::string& config_path, Access access,
                              std::optional<MapWait> map_wait, const ConnectedFunction& function) {
   QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
-  if (access == Access::kNode) {
-    config.key_file = config.admin_key_file;
-    QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
-    if (key.access != Access::kNode) {
-      return make_error(
-          ErrorCode::kUnauthenticated,
-          "{} is a client key; this command needs the node key as admin_key_file in {}",
-          config.key_file, config_path);
-    }
-  }
+  if (access == Access::kNode) QFS_RETURN_IF_ERROR(select_node_key(config, config_path));
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                        create_configured_network(loop, config));

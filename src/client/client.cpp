@@ -90,23 +90,32 @@ Task<bool> Client::wait_for_late_shards(Deadline deadline) {
   return components_->data_path.wait_for_late_shards(deadline);
 }
 
-Task<Result<FileSystemUsage>> Client::get_usage() {
-  Components& client = *components_;
-  const TimePoint now = client.runtime.get_time();
-  if (client.usage && now < client.usage_expiry) co_return *client.usage;
-  const Result<proto::StorageUsage> raw_usage = co_await client.group_client.call(
+Task<Result<FileSystemUsage>> Client::Components::get_cluster_usage() {
+  const TimePoint now = runtime.get_time();
+  if (usage && now < usage_expiry) co_return *usage;
+  const Result<proto::StorageUsage> raw_usage = co_await group_client.call(
       kControllerGroupId, kGetClusterUsage, {},
-      client.usage ? now + kUsageLifetime : client.get_operation_deadline(),
-      {.is_read_only = true});
+      usage ? now + kUsageLifetime : get_operation_deadline(), {.is_read_only = true});
   if (raw_usage) {
-    client.usage = {raw_usage->capacity_bytes() / kShardCount * kDataShardCount,
-                    raw_usage->available_bytes() / kShardCount * kDataShardCount};
+    usage = {raw_usage->capacity_bytes() / kShardCount * kDataShardCount,
+             raw_usage->available_bytes() / kShardCount * kDataShardCount};
   }
-  if (!client.usage) co_return Failure(raw_usage.error());
-  client.usage_expiry = client.runtime.get_time() + kUsageLifetime;
-  co_return *client.usage;
+  if (!usage) co_return Failure(raw_usage.error());
+  usage_expiry = runtime.get_time() + kUsageLifetime;
+  co_return *usage;
 }
 
+Task<Result<FileSystemUsage>> Client::get_usage(InodeId inode_id) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await components_->get_cluster_usage());
+  co_return co_await components_->volume_statuses.apply_volume_limits(*this, inode_id, usage);
+}
+
+Task<Result<FileAttributes>> Client::mutate_inode(proto::MutationRequest request) {
+  return components_->mutate_inode(std::move(request));
+}
+
+Deadline Client::get_operation_deadline() const { return components_->get_operation_deadline(); }
+GroupClient& Client::get_group_client() { return components_->group_client; }
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }
 MetadataSession& Client::get_metadata_session() { return components_->session; }
 Runtime& Client::get_runtime() { return components_->runtime; }

@@ -17,6 +17,10 @@
 
 namespace quorumfs {
 
+namespace proto {
+class MutationRequest;
+}
+class GroupClient;
 class LockManager;
 class MetadataSession;
 struct FileExtent;
@@ -129,9 +133,14 @@ class Client {
 
   LockManager& get_lock_manager();
   MetadataSession& get_metadata_session();
+  GroupClient& get_group_client();
+  // For the operations in subdirectories of client/. Returns the attributes of the response.
+  Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
+  Deadline get_operation_deadline() const;
 
   // A few seconds old, or the last known value while the controller does not answer.
-  Task<Result<FileSystemUsage>> get_usage();
+  // It reflects the limits of the volume of `inode_id`.
+  Task<Result<FileSystemUsage>> get_usage(InodeId inode_id = kRootInodeId);
 
   Runtime& get_runtime();
   ClusterView& get_cluster_view();

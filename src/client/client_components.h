@@ -10,6 +10,7 @@
 #include "client/lock_manager.h"
 #include "client/metadata_cache.h"
 #include "client/metadata_session.h"
+#include "client/volumes/volume_status_cache.h"
 #include "cluster/map_subscriber.h"
 
 namespace quorumfs {
@@ -23,6 +24,7 @@ struct Client::Components {
   Task<Result<proto::MutationResponse>> apply_mutation(proto::MutationRequest request);
   // The same, for a mutation whose response has attributes.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
+  Task<Result<FileSystemUsage>> get_cluster_usage();
   // An empty `name` lists the names.
   Task<Result<proto::GetExtendedAttributesResponse>> query_extended_attributes(
       FileHandle handle, const std::string& name);
@@ -44,6 +46,7 @@ struct Client::Components {
   FileReader reader;
   std::optional<FileSystemUsage> usage;
   TimePoint usage_expiry;
+  VolumeStatusCache volume_statuses;
 };
 
 }  // namespace quorumfs

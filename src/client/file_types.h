@@ -171,6 +171,8 @@ struct DirectoryPage {
 struct FileSystemUsage {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  // What is left of a volume's byte limit. The cluster may have less space available.
+  std::optional<uint64_t> unused_bytes;
   // Both are 0 while they are unknown.
   uint64_t inode_capacity = 0;
   uint64_t available_inode_count = 0;

@@ -24,7 +24,7 @@ uint64_t get_commit_bytes(size_t write_length) {
 
 bool is_refusal(ErrorCode code) {
   return code == ErrorCode::kOverloaded || code == ErrorCode::kUnavailable ||
-         code == ErrorCode::kNoSpace;
+         code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded;
 }
 
 SegmentId get_oldest_segment_id(const std::vector<proto::Extent>& extents) {
@@ -181,6 +181,7 @@ Task<Result<void>> FileWriter::admit_to_unreachable_partition(FileHandle handle)
 }
 
 Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
+  QFS_CO_RETURN_IF_ERROR(quota_refusals_.check_not_refused(write.handle, runtime_.get_time()));
   const auto pending_slot = pending_write_slots_.try_acquire();
   if (!pending_slot) {
     co_return make_error(ErrorCode::kOverloaded,
@@ -255,6 +256,9 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
       {.send_deadline = write.data_deadline,
        .settlement_deadline = write.options.settlement_deadline});
   record_outcome(get_partition(write.handle), response, start_time, write.commit_deadline);
+  if (has_error(response, ErrorCode::kQuotaExceeded)) {
+    quota_refusals_.record_refusal(write.handle, response.error(), runtime_.get_time());
+  }
   if (!response) co_return Failure(std::move(response.error()));
   co_return WriteResult{response->offset(), response->size(), response->version()};
 }

@@ -9,6 +9,7 @@
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
 #include "client/reachability_monitor.h"
+#include "client/volumes/quota_refusal_cache.h"
 #include "client/write_window.h"
 
 namespace quorumfs {
@@ -72,6 +73,7 @@ class FileWriter {
   DataPath& data_path_;
   LockManager& lock_manager_;
   GoneFileTable gone_files_{session_};
+  QuotaRefusalCache quota_refusals_;
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& written_bytes_counter_;

@@ -37,6 +37,9 @@ void read_connection_config(ConfigReader& reader, ConnectionConfig& config);
 void require_valid_feature_version(ConfigReader& reader, std::string_view key,
                                    FeatureVersion version);
 
+// Makes `admin_key_file` the `key_file`. Errors: kUnauthenticated unless it has the node key.
+Result<void> select_node_key(ClientConfig& config, std::string_view config_name);
+
 // Reads the key file and returns an authenticating network over TCP.
 Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,
                                                            const ClientConfig& config);

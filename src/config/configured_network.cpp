@@ -9,6 +9,15 @@ constexpr uint32_t kMaxNetworkThreadCount = 64;
 
 }  // namespace
 
+Result<void> select_node_key(ClientConfig& config, std::string_view config_name) {
+  config.key_file = config.admin_key_file;
+  QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
+  if (key.access == Access::kNode) return {};
+  return make_error(ErrorCode::kUnauthenticated,
+                    "{} is a client key; this command needs the node key as admin_key_file in {}",
+                    config.key_file, config_name);
+}
+
 Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,
                                                            const ClientConfig& config) {
   const uint32_t thread_count = config.options.network_thread_count;

@@ -14,6 +14,7 @@
 namespace quorumfs::api {
 namespace {
 
+using detail::make_inode_template;
 using detail::Session;
 
 Result<ClientConfig> load_config(std::string path,
@@ -30,10 +31,6 @@ Result<ClientConfig> load_config(std::string path,
     QFS_RETURN_IF_ERROR(apply_client_overrides({fmt::format("{}={}", key, value)}, config.options));
   }
   return config;
-}
-
-InodeTemplate make_inode_template(uint32_t permissions) {
-  return {.mode = permissions & 07777, .uid = geteuid(), .gid = getegid()};
 }
 
 CreateMode get_create_mode(IfExists if_exists) {

@@ -40,6 +40,10 @@ FileStatus make_file_status(const FileAttributes& attributes) {
           .ctime_ns = attributes.ctime_ns};
 }
 
+InodeTemplate make_inode_template(uint32_t permissions) {
+  return {.mode = permissions & 07777, .uid = geteuid(), .gid = getegid()};
+}
+
 std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
   std::shared_ptr<Session> session = register_session([&] {
     try {
@@ -58,7 +62,8 @@ std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
 }
 
 Session::Session(const ClientConfig& config)
-    : process_id_(getpid()),
+    : config_(config),
+      process_id_(getpid()),
       network_(get_value_or_throw(create_configured_network(loop_, config))),
       client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
   // The other half of the descriptors is the application's.

@@ -26,6 +26,8 @@ T get_value_or_throw(Result<T> result) {
 }
 
 FileStatus make_file_status(const FileAttributes& attributes);
+// Has the effective user and group of the process.
+InodeTemplate make_inode_template(uint32_t permissions);
 
 // A Client on a thread of its own.
 class Session {
@@ -33,6 +35,7 @@ class Session {
   // Throws if no node answers.
   static std::shared_ptr<Session> connect(const ClientConfig& config);
   ~Session();
+  const ClientConfig& get_config() const { return config_; }
   // Ends all threads and connections. Calls in progress and later ones throw.
   void stop_client();
   // Returns whether a failed allocation has ended a thread of the library during this session.
@@ -72,6 +75,7 @@ class Session {
   void stop_if_failed();
   void post_to_loop(std::function<void()> function);
 
+  const ClientConfig config_;
   const pid_t process_id_;
   const uint64_t initial_failed_thread_count_ = get_failed_thread_count();
   EventLoop loop_;

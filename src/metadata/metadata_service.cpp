@@ -7,6 +7,7 @@
 #include "metadata/proposal.h"
 #include "metadata/queries/read_handlers.h"
 #include "metadata/queue_timeouts.h"
+#include "metadata/volumes/volume_service.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/read_lease_methods.h"
 #include "protocol/repair_methods.h"
@@ -211,6 +212,7 @@ void MetadataService::register_with(GroupHost& group_host) {
     }
   });
   register_read_handlers(group_host);
+  register_volume_handlers(group_host);
   for (const auto& method : {kMutate, kCommit, kRepeatMutation, kAbort}) {
     const auto handler = method.id == kRepeatMutation.id
                              ? &MutationHandler::handle_repeated_mutation

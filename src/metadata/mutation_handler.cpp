@@ -170,6 +170,9 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     proto::PartitionCommand& command, Deadline deadline) {
   const proto::MutationRequest& mutation = command.mutation();
   const MutationTargets targets = list_targets(mutation);
+  if (targets.administers_volume && !command.principal().has_node_key()) {
+    co_return make_error(ErrorCode::kUnauthenticated, "a change of a volume needs the node key");
+  }
   if (targets.required_feature != nullptr) {
     QFS_CO_RETURN_IF_ERROR(co_await require_feature(replica_, partition_, cluster_view_,
                                                     *targets.required_feature, deadline));

@@ -7,6 +7,7 @@
 #include "metadata/format_version.h"
 #include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/proposal.h"
+#include "metadata/volumes/volume_service.h"
 #include "protocol/claim_timing.h"
 #include "protocol/metadata_methods.h"
 
@@ -38,6 +39,9 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   tasks.spawn(transaction_driver_.drive_transactions());
   tasks.spawn(spill_policy_.track_load());
   tasks.spawn(collect_garbage());
+  tasks.spawn(count_existing_inodes(partition_));
+  tasks.spawn(report_usage(partition_));
+  if (usage_aggregator_) tasks.spawn(usage_aggregator_->run_background_work());
   tasks.spawn(delete_unclaimed_files());
   // A pause of the holder can begin just before a renewal is due.
   const Duration lock_timeout = context_.options.lock_timeout;

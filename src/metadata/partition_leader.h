@@ -8,6 +8,7 @@
 #include "metadata/sessions/read_lease_grantor.h"
 #include "metadata/spill_policy.h"
 #include "metadata/transactions/transaction_driver.h"
+#include "metadata/volumes/usage_aggregator.h"
 
 namespace quorumfs {
 
@@ -21,6 +22,8 @@ class PartitionLeader {
   // Runs until it is cancelled.
   Task<void> run_background_work(RpcClient& rpc_client);
 
+  // Returns null except in kCatalogPartitionId.
+  UsageAggregator* find_usage_aggregator() { return usage_aggregator_.get(); }
   SpillPolicy& get_spill_policy() { return spill_policy_; }
   FileWatchTable& get_file_watch_table() { return file_watch_table_; }
   ReadLeaseGrantor& get_read_lease_grantor() { return read_lease_grantor_; }
@@ -57,6 +60,9 @@ class PartitionLeader {
   PartitionService& partition_;
   PartitionId partition_id_;
   SpillPolicy spill_policy_;
+  std::unique_ptr<UsageAggregator> usage_aggregator_ =
+      partition_id_ == kCatalogPartitionId ? std::make_unique<UsageAggregator>(partition_)
+                                           : nullptr;
   TransactionDriver transaction_driver_;
   FileWatchTable file_watch_table_;
   ReadLeaseGrantor read_lease_grantor_;

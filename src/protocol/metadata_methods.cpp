@@ -13,6 +13,8 @@ InodeId get_routing_inode(const proto::MutationRequest& request) {
       return request.remove_entry().directory_id();
     case Request::kRemoveEntries:
       return request.remove_entries().directory_id();
+    case Request::kConvertEntry:
+      return request.convert_entry().directory_id();
     case Request::kRenameEntry:
       return request.rename_entry().source_directory_id();
     case Request::kLinkInode:

@@ -8,10 +8,12 @@
 
 namespace quorumfs {
 
+inline constexpr std::string_view kOrphanDirectoryPrefix = "lost+found.";
+
 // Returns the name, in the root, of the directory for the inodes that a repair finds without a
 // path.
 inline std::string get_orphan_directory_name(uint64_t repair_id) {
-  return fmt::format("lost+found.{:x}", repair_id);
+  return fmt::format("{}{:x}", kOrphanDirectoryPrefix, repair_id);
 }
 
 // Errors: kConflict if the request's repair is superseded or complete.

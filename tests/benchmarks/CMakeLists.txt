@@ -30,3 +30,7 @@ target_link_libraries(populate_namespace PRIVATE quorumfs_metadata CLI11::CLI11)
 add_library(slow_table_reads MODULE slow_table_reads.cpp)
 target_compile_options(slow_table_reads PRIVATE ${quorumfs_warnings})
 set_target_properties(slow_table_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
+add_executable(tree_removal_benchmark tree_removal_benchmark.cpp)
+target_compile_options(tree_removal_benchmark PRIVATE ${quorumfs_warnings})
+target_link_libraries(tree_removal_benchmark PRIVATE quorumfs_test_support GTest::gtest)

@@ -36,10 +36,20 @@ class PartitionBenchmark {
     partition_.emplace(0, store_);
   }
 
+  // Later phases count usage, and run in a volume.
+  void create_volume() {
+    proto::PartitionCommand command;
+    command.set_raise_format_version(kVolumesFeature.version);
+    apply(command);
+    proto::MutationRequest request = make_mkdir(kRootInodeId, "volume");
+    request.mutable_create_inode()->set_creates_volume(true);
+    root_id_ = mutate(request).attributes().inode_id();
+  }
+
   void run_file_phases(uint64_t file_count) {
     std::vector<InodeId> directory_ids;
     while (directory_ids.size() < kDirectoryCount) {
-      const auto request = make_mkdir(kRootInodeId, std::to_string(directory_ids.size()));
+      const auto request = make_mkdir(root_id_, std::to_string(directory_ids.size()));
       directory_ids.push_back(mutate(request).attributes().inode_id());
     }
     const auto get_name = [](uint64_t i) { return fmt::format("shot_beauty_v012.{:07}.exr", i); };
@@ -64,7 +74,7 @@ class PartitionBenchmark {
   }
 
   void run_log_phases(uint64_t extent_count) {
-    const InodeId inode_id = mutate(make_create(kRootInodeId, "log")).attributes().inode_id();
+    const InodeId inode_id = mutate(make_create(root_id_, "log")).attributes().inode_id();
     for (uint64_t i = 0; i < extent_count; ++i) write(inode_id, std::nullopt, 100, 1);
     finish_phase("append to one log");
     for (uint64_t i = 0; i < extent_count / 10; ++i) {
@@ -189,6 +199,7 @@ class PartitionBenchmark {
   BufferedGroupStore store_{storage_, 1};
   std::optional<Partition> partition_;
   std::vector<Client> clients_{kClientCount};
+  InodeId root_id_ = kRootInodeId;
   uint64_t log_index_ = 0;
   uint64_t operation_count_ = 0;
   double total_seconds_ = 0;
@@ -208,11 +219,14 @@ int main(int argument_count, char** arguments) {
   application.add_option("directory", directory, "Created, and removed at the end")
       ->required()
       ->check(CLI::NonexistentPath);
+  bool uses_volume = false;
+  application.add_flag("--volume", uses_volume);
   application.add_option("--files", file_count)->check(CLI::PositiveNumber);
   application.add_option("--log-extents", extent_count)->check(CLI::Range(100, 10'000'000));
   CLI11_PARSE(application, argument_count, arguments);
   {
     quorumfs::PartitionBenchmark benchmark(directory);
+    if (uses_volume) benchmark.create_volume();
     benchmark.run_file_phases(file_count);
     benchmark.run_log_phases(extent_count);
   }

@@ -71,6 +71,9 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster, tmp_path):
     cluster.run_command("gc", "run")
     cluster.run_command("fsck")
     assert describe_tree(cluster).items() >= expected_entries.items()
+    wait_until(lambda: cluster.run_command("volume", "usage", "/", check=False).returncode == 0)
+    (recount,) = cluster.get_report("fsck")["volumes"]
+    assert cluster.get_report("volume", "usage", "/") == recount | {"path": "/"}
 
 
 @pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:], indirect=True)

@@ -9,6 +9,7 @@
 #include "admin/recovery/repair_resumer.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
+#include "maintenance/operations/volume_check.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
 #include "protocol/repair_methods.h"
@@ -69,10 +70,32 @@ class NamespaceRepair {
     QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster_));
     QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
     auto next_correction = plan.begin();
-    co_return co_await run_until_error(plan.size(), kConcurrentCorrectionCount, [&](size_t) {
+    const auto apply_next_correction = [&](size_t) {
       const auto& [inode_id, correction] = *next_correction++;
       return apply_correction(inode_id, correction);
-    });
+    };
+    QFS_CO_RETURN_IF_ERROR(
+        co_await run_until_error(plan.size(), kConcurrentCorrectionCount, apply_next_correction));
+    co_return co_await correct_volumes(/*have_names_changed=*/!plan.empty());
+  }
+
+  // Makes the catalog and the flags of the entries agree with the inodes.
+  Task<Result<void>> correct_volumes(bool have_names_changed) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::VolumeList catalog,
+        co_await query_partition(cluster_.group_client, kCatalogPartitionId, kListVolumes));
+    const bool has_volumes =
+        catalog.volumes_size() > 1 || !find_volume_problems(names_, catalog).empty();
+    if (have_names_changed && has_volumes) QFS_CO_RETURN_IF_ERROR(co_await scan_names());
+    for (VolumeProblem& problem : find_volume_problems(names_, catalog)) {
+      if (!problem.correction) continue;
+      *problem.correction->mutable_state() = state_;
+      problem.correction->set_inode_id(problem.inode_id);
+      QFS_CO_RETURN_IF_ERROR(
+          co_await send_correction(problem.routing_inode_id, *problem.correction));
+      cluster_.report_progress("Corrected: {}.", problem.description);
+    }
+    co_return {};
   }
 
   // A read-only partition can neither finish a transaction nor be corrected.

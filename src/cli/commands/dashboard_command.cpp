@@ -3,13 +3,16 @@
 
 #include "cli/dashboard/activity_summary.h"
 #include "cli/status_report.h"
+#include "cli/volume_report.h"
 #include "dashboard_files.h"
 #include "node/http_server.h"
+#include "protocol/volume_methods.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kSampleInterval = 2s;
+constexpr Duration kVolumeQueryTimeout = 1s;
 constexpr size_t kMaxSampleCount = 30min / kSampleInterval;
 // Exceeds the time for a sample of a large cluster whose nodes do not answer.
 constexpr Duration kSampleLifetime = 20s;
@@ -32,6 +35,22 @@ std::optional<HttpResponse> find_resource(std::string_view path, const Published
   return HttpResponse{"application/json", is_current ? sample->json : "null"};
 }
 
+// Returns null while the usage is unknown.
+Task<Json> collect_volumes(ClusterConnection& cluster) {
+  if (!cluster.view.check_feature(kVolumesFeature)) co_return Json::array();
+  const Result<proto::VolumeStatusList> list = co_await cluster.group_client.call(
+      kCatalogPartitionId, kGetVolumeStatus, {}, cluster.get_deadline(kVolumeQueryTimeout),
+      {.is_read_only = true});
+  if (!list) co_return Json();
+  Json volumes = Json::array();
+  for (const proto::VolumeStatus& status : list->volumes()) {
+    Json& volume = volumes.emplace_back(describe_volume(status.path(), status.record()));
+    volume["used_bytes"] = status.byte_count();
+    volume["inode_count"] = status.inode_count();
+  }
+  co_return volumes;
+}
+
 Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published_state) {
   std::deque<Json> history;
   while (true) {
@@ -39,8 +58,12 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
     const auto expiry_time = std::chrono::steady_clock::now() + kSampleLifetime;
     // No figure is older than this, even if the process is paused during the sample.
     const int64_t start_time_ms = cluster.loop.get_wall_time_ns() / 1'000'000;
+    std::optional<Json> volumes;
+    TaskScope scope(cluster.loop);
+    scope.spawn(detail::store_result(collect_volumes(cluster), volumes));
     const Json status = co_await collect_status_report(cluster);
     const Json activity = co_await collect_activity_summary(cluster);
+    co_await scope.join();
     const auto get_if_known = [&backfill = status["backfill"]](const char* key) {
       return backfill["is_redundancy_known"] ? backfill[key] : Json();
     };
@@ -53,7 +76,10 @@ Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published
                        {"repair_bytes", get_if_known("repair_bytes")},
                        {"debt_age_seconds", get_if_known("oldest_debt_age_seconds")}});
     if (history.size() > kMaxSampleCount) history.pop_front();
-    const Json state = {{"status", status}, {"activity", activity}, {"history", history}};
+    const Json state = {{"status", status},
+                        {"activity", activity},
+                        {"history", history},
+                        {"volumes", volumes.value_or(Json())}};
     published_state = std::make_shared<const Sample>(
         state.dump(-1, ' ', false, Json::error_handler_t::replace), expiry_time);
     co_await cluster.loop.sleep_until(next_sample_time);

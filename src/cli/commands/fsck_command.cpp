@@ -15,12 +15,19 @@ void print_json_report(const ConsistencyReport& report) {
   for (const auto& [identity, problem] : report.problems) {
     problems.push_back({{"kind", problem.kind}, {"description", problem.description}});
   }
+  Json volumes = Json::array();
+  for (const auto& [volume_id, counters] : report.volume_usage) {
+    volumes.push_back({{"volume_id", volume_id},
+                       {"used_bytes", counters.byte_count},
+                       {"inode_count", counters.inode_count}});
+  }
   print_json({{"directory_count", report.directory_count},
               {"file_count", report.file_count},
               {"extent_count", report.extent_count},
               {"extent_bytes", report.extent_bytes},
               {"referenced_segment_count", report.referenced_segment_count},
               {"degraded_segment_count", report.degraded_segment_count},
+              {"volumes", std::move(volumes)},
               {"problems", std::move(problems)}});
 }
 

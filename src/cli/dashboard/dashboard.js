@@ -7,6 +7,8 @@ const MAX_LABELLED_NODE_COUNT = 100;
 const MAX_FULL_NAME_LENGTH = 14;
 const FIGURE_IDS = ['writes', 'latency', 'redundancy', 'debt', 'repair', 'capacity'];
 const MAX_PROBLEM_COUNT = 50;
+const MAX_VOLUME_COUNT = 50;
+const VOLUME_WARNING_FRACTION = 0.9;
 const NODE_STYLES = {
   up: {symbol: '', label: 'up'},
   slow: {symbol: '~', label: 'slow'},
@@ -143,6 +145,31 @@ function renderClients(id, clients) {
   ].map((text) => createElement('td', {}, text)))));
 }
 
+// Returns the higher of the used fractions of the two limits, or -1 without a limit.
+function getUsedFraction(volume) {
+  const divideByLimit = (value, limit) => limit === null ? -1 : limit === 0 ? 1 : value / limit;
+  return Math.max(divideByLimit(volume.used_bytes, volume.byte_limit), divideByLimit(volume.inode_count, volume.inode_limit));
+}
+
+// `volumes` is null while their usage is unknown. A root volume without limits is not shown alone.
+function renderVolumes(volumes) {
+  const createRow = (attributes, ...texts) =>
+      createElement('tr', attributes, ...texts.map((text) => createElement('td', {}, text)));
+  if (volumes === null) return updateChildren('volumes', [createRow({}, 'unknown')]);
+  getElement('volumes-section').hidden = volumes.every((volume) => volume.volume_id === 0 && getUsedFraction(volume) < 0);
+  volumes.sort((left, right) => getUsedFraction(right) - getUsedFraction(left) || right.used_bytes - left.used_bytes);
+  const rows = volumes.slice(0, MAX_VOLUME_COUNT).map((volume) => {
+    const fraction = getUsedFraction(volume);
+    return createRow({class: fraction >= VOLUME_WARNING_FRACTION ? 'warning' : ''},
+        (volume.path ?? `volume ${volume.volume_id}`) + (volume.is_converting ? ' (converting)' : ''),
+        formatBytes(volume.used_bytes), volume.byte_limit === null ? 'none' : formatBytes(volume.byte_limit),
+        formatNumber(volume.inode_count), volume.inode_limit === null ? 'none' : formatNumber(volume.inode_limit),
+        fraction < 0 ? '\u2013' : `${formatNumber(100 * fraction)}%`);
+  });
+  if (volumes.length > MAX_VOLUME_COUNT) rows.push(createRow({}, `and ${volumes.length - MAX_VOLUME_COUNT} more`));
+  updateChildren('volumes', rows);
+}
+
 function renderActivity(activity) {
   const isPartial = activity.silent_node_count > 0;
   const note = isPartial ? `\nwithout the reports on ${formatCount(activity.silent_node_count, 'silent node')}` : '';
@@ -182,7 +209,7 @@ function formatVerdict(status) {
   return faults.join('. ') || (status.is_healthy ? 'Healthy' : 'Degraded');
 }
 
-function renderState({status, activity, history}) {
+function renderState({status, activity, history, volumes}) {
   const {backfill, capacity, problems} = status;
   if (status.nodes.some((node) => node.is_responding)) {
     const sampleTime = new Date(history.at(-1).time_ms).toLocaleTimeString('en-GB');
@@ -214,6 +241,7 @@ function renderState({status, activity, history}) {
   renderChart('age-chart', history, [['debt_age_seconds', '#d9822b', '']], formatSeconds);
   renderClients('clients', activity.busiest_clients);
   renderClients('clients-by-bytes', activity.busiest_clients_by_bytes);
+  renderVolumes(volumes);
   const lines = problems.length === 0 ? ['None'] : problems.slice(0, MAX_PROBLEM_COUNT);
   if (problems.length > MAX_PROBLEM_COUNT) lines.push(`and ${problems.length - MAX_PROBLEM_COUNT} more`);
   updateChildren('problems', lines.map((line) => createElement('li', {}, line)));

@@ -25,7 +25,9 @@ const mode_t kUmask = read_umask();
 }  // namespace
 
 Result<void> FileCommand::run() {
-  QFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path_));
+  QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));
+  if (get_required_access() == Access::kNode)
+    QFS_RETURN_IF_ERROR(select_node_key(config, config_path_));
   EventLoop loop;
   QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                        create_configured_network(loop, config));

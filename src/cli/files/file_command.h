@@ -21,6 +21,7 @@ class FileCommand : public Command {
 
  protected:
   virtual void add_command_options(CLI::App& app) = 0;
+  virtual Access get_required_access() const { return Access::kClient; }
   virtual Task<Result<void>> run_with_client(EventLoop& loop, Client& client) = 0;
 
  private:

@@ -149,13 +149,17 @@ void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status,
   dispatch_request<change_attributes>(request, node_id, status, fields, file != nullptr);
 }
 
-KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t) {
+KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t node_id) {
+  MountContext& context = request.get_context();
   QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
-                          co_await request.get_context().client.get_usage());
+                          co_await context.client.get_usage(context.nodes.get_inode_id(node_id)));
   struct statvfs status{};
   status.f_bsize = status.f_frsize = kUsageBlockBytes;
   status.f_blocks = usage.capacity_bytes / kUsageBlockBytes;
-  status.f_bfree = status.f_bavail = usage.available_bytes / kUsageBlockBytes;
+  status.f_bfree = usage.unused_bytes.value_or(usage.available_bytes) / kUsageBlockBytes;
+  status.f_bavail = usage.available_bytes / kUsageBlockBytes;
+  status.f_files = usage.inode_capacity;
+  status.f_ffree = usage.available_inode_count;
   status.f_namemax = kMaxNameLength;
   fuse_reply_statfs(request.get_raw_request(), &status);
   co_return Result<void>{};

@@ -2,6 +2,7 @@
 
 #include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/operations/segment_check.h"
+#include "maintenance/operations/volume_check.h"
 #include "maintenance/partition_calls.h"
 
 namespace quorumfs {
@@ -19,6 +20,8 @@ void merge_findings(PartitionFindings& total, PartitionFindings part,
   total.report.file_count += part.report.file_count;
   total.report.extent_count += part.report.extent_count;
   total.report.extent_bytes += part.report.extent_bytes;
+  for (const auto& [volume_id, counters] : part.report.volume_usage)
+    total.report.volume_usage[volume_id] += counters;
   total.report.problems.merge(part.report.problems);
   for (const auto& [identity, duplicate] : part.report.problems)
     total.report.problems.at(identity).ranges.add(duplicate.ranges);
@@ -77,6 +80,12 @@ class ConsistencyCheck {
     };
     QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(view_, add_partition));
     total.names.report_problems(total.report);
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::VolumeList catalog,
+        co_await query_partition(group_client_, kCatalogPartitionId, kListVolumes));
+    for (const VolumeProblem& problem : find_volume_problems(total.names, catalog)) {
+      total.report.add_problem(problem.kind, problem.description, problem.description);
+    }
     QFS_CO_ASSIGN_OR_RETURN(suspects_.unreadable_ranges,
                             co_await check_segments(rpc_client_, group_client_, view_,
                                                     std::move(total.segment_bounds), total.report));

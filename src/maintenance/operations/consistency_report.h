@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/range_set.h"
+#include "protocol/volume_methods.h"
 
 namespace quorumfs {
 
@@ -33,6 +34,8 @@ struct ConsistencyReport {
   // Readable, with fewer than 14 reachable shards of some referenced range. Not a problem: backfill
   // and repair complete them.
   uint64_t degraded_segment_count = 0;
+  // Recounted from the inodes.
+  std::map<VolumeId, UsageCounters> volume_usage;
   std::map<std::string, ConsistencyProblem> problems;
 };
 

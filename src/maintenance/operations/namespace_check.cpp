@@ -19,11 +19,14 @@ std::vector<NamespaceCheck::EntryFields> NamespaceCheck::InodeState::list_entrie
 
 void NamespaceCheck::add_inode(const proto::InodeAttributes& inode) {
   inodes_[inode.inode_id()].inode =
-      InodeFields{inode.mode() & S_IFMT, inode.link_count(), inode.parent_id(), inode.ctime_ns()};
+      InodeFields{inode.mode() & S_IFMT, inode.link_count(), inode.parent_id(),
+                  inode.ctime_ns(),      inode.volume_id(),  inode.is_converting()};
 }
 
-void NamespaceCheck::add_entry(InodeId directory_id, const proto::DirectoryEntry& entry) {
-  inodes_[entry.inode_id()].add_entry({entry.file_type(), directory_id, entry.name()});
+void NamespaceCheck::add_entry(InodeId directory_id, DirectoryVolume volume,
+                               const proto::DirectoryEntry& entry) {
+  inodes_[entry.inode_id()].add_entry(
+      {entry.file_type(), directory_id, entry.name(), entry.is_volume_root(), volume});
 }
 
 void NamespaceCheck::merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes) {
@@ -32,7 +35,7 @@ void NamespaceCheck::merge_inodes(NamespaceCheck other, const std::set<InodeId>&
     if (other_state.inode) state.inode = other_state.inode;
     for (EntryFields& entry : other_state.list_entries()) state.add_entry(std::move(entry));
     if (state.inode && !S_ISDIR(state.inode->file_type) && is_consistent(inode_id, state) &&
-        !kept_inodes.contains(inode_id)) {
+        !state.last_entry.has_volume_mismatch(*state.inode) && !kept_inodes.contains(inode_id)) {
       inodes_.erase(inode_id);
     }
   }

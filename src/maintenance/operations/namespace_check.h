@@ -19,12 +19,26 @@ class NamespaceCheck {
     uint32_t link_count = 0;
     InodeId recorded_parent_id = 0;
     int64_t ctime_ns = 0;
+    VolumeId volume_id = kRootVolumeId;
+    bool is_converting = false;
+  };
+
+  struct DirectoryVolume {
+    VolumeId volume_id = kRootVolumeId;
+    bool is_converting = false;
   };
 
   struct EntryFields {
     uint32_t file_type = 0;
     InodeId directory_id = 0;
     std::string name;
+    bool is_volume_root = false;
+    DirectoryVolume directory;
+
+    bool has_volume_mismatch(const InodeFields& inode) const {
+      return !directory.is_converting &&
+             (inode.volume_id != directory.volume_id || inode.is_converting);
+    }
   };
 
   struct InodeState {
@@ -41,7 +55,7 @@ class NamespaceCheck {
 
   // Call it once for each inode.
   void add_inode(const proto::InodeAttributes& inode);
-  void add_entry(InodeId directory_id, const proto::DirectoryEntry& entry);
+  void add_entry(InodeId directory_id, DirectoryVolume volume, const proto::DirectoryEntry& entry);
   // Adds the contents of `other`. Forgets each file whose inode and entries agree then, unless it
   // is in `kept_inodes`.
   void merge_inodes(NamespaceCheck other, const std::set<InodeId>& kept_inodes);

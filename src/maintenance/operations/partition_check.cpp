@@ -5,6 +5,7 @@
 
 #include "io/runtime/concurrent_loop.h"
 #include "io/runtime/run_all_to_completion.h"
+#include "maintenance/operations/volume_check.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/metadata_methods.h"
 
@@ -31,18 +32,20 @@ class PartitionCheck {
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::PartitionStatistics statistics,
         co_await query_partition(group_client_, partition_id_, kGetPartitionStatistics));
-    QFS_CO_RETURN_IF_ERROR(co_await scan_all_inodes());
+    QFS_CO_RETURN_IF_ERROR(co_await scan_and_recount_inodes());
     std::vector<Task<Result<void>>> tasks;
     tasks.push_back(extents_.compare_reverse_index(statistics.garbage_range_count() == 0));
-    tasks.push_back(run_until_error(directory_ids_.size(), kConcurrentDirectoryCount,
-                                    [&](size_t i) { return read_entries(directory_ids_[i]); }));
+    tasks.push_back(run_until_error(directories_.size(), kConcurrentDirectoryCount, [&](size_t i) {
+      return read_entries(directories_[i].first, directories_[i].second);
+    }));
     QFS_CO_RETURN_IF_ERROR(co_await run_all_to_completion(std::move(tasks)));
-    for (const auto& [inode_id, ctime_ns] : unmatched_file_ctimes_) {
+    for (const auto& [inode_id, file] : unmatched_files_) {
       proto::InodeAttributes inode;
       inode.set_inode_id(inode_id);
       inode.set_mode(S_IFREG);
       inode.set_link_count(1);
-      inode.set_ctime_ns(ctime_ns);
+      inode.set_ctime_ns(file.ctime_ns);
+      inode.set_volume_id(file.volume_id);
       findings_.names.add_inode(inode);
     }
     findings_.segment_bounds = extents_.get_segment_bounds();
@@ -51,6 +54,28 @@ class PartitionCheck {
   }
 
  private:
+  struct UnmatchedFile {
+    int64_t ctime_ns;
+    VolumeId volume_id;
+  };
+
+  Task<Result<void>> scan_and_recount_inodes() {
+    proto::GetUsageRequest request;
+    request.set_includes_users(true);
+    const auto initial_usage =
+        co_await query_partition(group_client_, partition_id_, kGetUsage, request);
+    QFS_CO_RETURN_IF_ERROR(co_await scan_all_inodes());
+    usage_.add_totals(findings_.report);
+    // The partition has not counted its inodes yet.
+    if (has_error(initial_usage, ErrorCode::kBusy)) co_return Result<void>();
+    if (!initial_usage) co_return Failure(initial_usage.error());
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::GetUsageResponse final_usage,
+        co_await query_partition(group_client_, partition_id_, kGetUsage, request));
+    usage_.compare_rows(partition_id_, *initial_usage, final_usage, findings_.report);
+    co_return Result<void>();
+  }
+
   Task<Result<proto::ScanInodesResponse>> read_inode_page(InodeId start_id, uint32_t limit) {
     proto::ScanInodesRequest request;
     request.set_start_inode_id(start_id);
@@ -91,16 +116,21 @@ class PartitionCheck {
     if (inode.link_count() > 0) {
       ++(S_ISDIR(inode.mode()) ? findings_.report.directory_count : findings_.report.file_count);
     }
-    if (S_ISDIR(inode.mode())) directory_ids_.push_back(inode.inode_id());
+    usage_.add_inode(inode);
+    if (S_ISDIR(inode.mode())) {
+      directories_.emplace_back(inode.inode_id(), NamespaceCheck::DirectoryVolume{
+                                                      inode.volume_id(), inode.is_converting()});
+    }
     if (S_ISREG(inode.mode()) && inode.link_count() == 1 &&
         !suspects_.inode_ids.contains(inode.inode_id())) {
-      unmatched_file_ctimes_.try_emplace(inode.inode_id(), inode.ctime_ns());
+      unmatched_files_.try_emplace(inode.inode_id(),
+                                   UnmatchedFile{inode.ctime_ns(), inode.volume_id()});
     } else {
       findings_.names.add_inode(inode);
     }
   }
 
-  Task<Result<void>> read_entries(InodeId directory_id) {
+  Task<Result<void>> read_entries(InodeId directory_id, NamespaceCheck::DirectoryVolume volume) {
     proto::ReadDirectoryRequest request;
     request.set_directory_id(directory_id);
     while (true) {
@@ -110,8 +140,12 @@ class PartitionCheck {
       if (has_error(page, ErrorCode::kNotFound)) break;
       if (!page) co_return Failure(page.error());
       for (const proto::DirectoryEntry& entry : page->entries()) {
-        if (entry.file_type() != S_IFREG || unmatched_file_ctimes_.erase(entry.inode_id()) == 0) {
-          findings_.names.add_entry(directory_id, entry);
+        const auto file = unmatched_files_.find(entry.inode_id());
+        if (entry.file_type() == S_IFREG && file != unmatched_files_.end() &&
+            (volume.is_converting || volume.volume_id == file->second.volume_id)) {
+          unmatched_files_.erase(file);
+        } else {
+          findings_.names.add_entry(directory_id, volume, entry);
         }
       }
       if (!page->has_more() || page->entries().empty()) break;
@@ -126,10 +160,11 @@ class PartitionCheck {
   std::atomic<uint64_t>& scanned_inode_count_;
   PartitionFindings findings_;
   ExtentCheck extents_;
-  std::vector<InodeId> directory_ids_;
-  // The ctime_ns of each regular file with one link whose entry has not been read. Nearly all are
+  UsageRecount usage_;
+  std::vector<std::pair<InodeId, NamespaceCheck::DirectoryVolume>> directories_;
+  // Each regular file with one link whose entry has not been read. Nearly all are
   // matched here, in a fraction of the memory that NamespaceCheck needs.
-  absl::btree_map<InodeId, int64_t> unmatched_file_ctimes_;
+  absl::btree_map<InodeId, UnmatchedFile> unmatched_files_;
 };
 
 }  // namespace

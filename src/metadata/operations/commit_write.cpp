@@ -50,6 +50,7 @@ Result<void> check_expected_extents(const proto::CommitWrite& write, Range range
 Result<void> authorize_write(const Mutation& mutation, const InodeUpdate& file) {
   const proto::CommitWrite& write = mutation.request.commit_write();
   QFS_RETURN_IF_ERROR(check_regular_file(file.get_record()));
+  QFS_RETURN_IF_ERROR(file.get_tables().quotas.check_write(file.get_attributes()));
   QFS_RETURN_IF_ERROR(check_segments_open(file.get_tables(), write.extents()));
   const uint64_t offset = get_write_offset(write, file);
   if (write.is_append() && write.offset() >= kEndOfFileOffsetFlag &&

@@ -12,11 +12,13 @@ using Step = proto::TransactionStep;
 
 MutationTargets list_creation_targets(const proto::MutationRequest& request) {
   const proto::CreateInode& creation = request.create_inode();
-  return {
+  MutationTargets targets{
       .created_entry = EntryName{creation.directory_id(), creation.name()},
       .truncates_existing_file = creation.existing_file_action() == proto::EXISTING_FILE_TRUNCATE ||
                                  creation.existing_file_action() == proto::EXISTING_FILE_RECREATE,
       .adds_records = true};
+  if (creation.creates_volume()) targets.set_administers_volume();
+  return targets;
 }
 
 Result<void> validate_creation(const proto::MutationRequest& request) {
@@ -24,7 +26,8 @@ Result<void> validate_creation(const proto::MutationRequest& request) {
   const uint32_t mode = creation.mode();
   const bool has_known_type = S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) ||
                               S_ISSOCK(mode) || S_ISCHR(mode) || S_ISBLK(mode);
-  if (!has_known_type || (mode & ~(S_IFMT | ALLPERMS)) != 0) {
+  if (!has_known_type || (mode & ~(S_IFMT | ALLPERMS)) != 0 ||
+      (creation.creates_volume() && !S_ISDIR(mode))) {
     return make_argument_error("invalid mode={:o}", mode);
   }
   if (!proto::ExistingFileAction_IsValid(creation.existing_file_action()) ||
@@ -64,14 +67,21 @@ Step make_new_inode_step(const proto::Transaction& transaction,
   attributes.set_symlink_target(creation.symlink_target());
   attributes.set_size(creation.symlink_target().size());
   attributes.set_is_buffered(parent.is_buffered() && (is_directory || S_ISREG(creation.mode())));
+  attributes.set_volume_id(parent.volume_id());
   return step;
 }
 
 NextStep plan_creation(const proto::Transaction& transaction) {
   const proto::CreateInode& creation = transaction.request().create_inode();
   if (transaction.steps().empty()) return make_entry_step(creation.directory_id(), creation.name());
-  if (transaction.steps_size() > 1) return std::nullopt;
+  const Step::Kind last_kind = transaction.steps().rbegin()->kind();
+  if (last_kind == Step::NEW_INODE || last_kind == Step::OPEN_INODE) return std::nullopt;
   const Step& entry_step = transaction.steps(0);
+  // NEW_INODE comes last, because a participant that refuses a step undoes none of its earlier
+  // ones.
+  if (!entry_step.has_old_entry() && creation.creates_volume() && last_kind == Step::ENTRY) {
+    return make_catalog_step(entry_step);
+  }
   if (!entry_step.has_old_entry()) return make_new_inode_step(transaction, entry_step.attributes());
   if (creation.existing_file_action() == proto::EXISTING_FILE_FAIL) {
     QFS_RETURN_IF_ERROR(check_entry_absent(entry_step));
@@ -81,8 +91,12 @@ NextStep plan_creation(const proto::Transaction& transaction) {
 }
 
 void add_created_entry(proto::Transaction& transaction) {
-  if (transaction.steps(1).kind() != Step::NEW_INODE) return;
-  link_entry(*transaction.mutable_steps(0), transaction.steps(1).attributes());
+  const Step& inode_step = *transaction.steps().rbegin();
+  if (inode_step.kind() != Step::NEW_INODE) return;
+  link_entry(*transaction.mutable_steps(0), inode_step.attributes());
+  if (transaction.request().create_inode().creates_volume()) {
+    transaction.mutable_steps(1)->mutable_catalog_change()->set_volume_id(inode_step.inode_id());
+  }
 }
 
 void recreate_file(const Mutation& mutation, InodeUpdate& file) {

@@ -15,7 +15,11 @@ MutationTargets list_link_targets(const proto::MutationRequest& request) {
 NextStep plan_link(const proto::Transaction& transaction) {
   const proto::LinkInode& link = transaction.request().link_inode();
   if (transaction.steps().empty()) return make_entry_step(link.directory_id(), link.name());
-  if (transaction.steps_size() > 1) return std::nullopt;
+  if (transaction.steps_size() > 1) {
+    QFS_RETURN_IF_ERROR(
+        check_entry_volume(transaction.steps(0), transaction.steps(1).attributes().volume_id()));
+    return std::nullopt;
+  }
   QFS_RETURN_IF_ERROR(check_entry_absent(transaction.steps(0)));
   return make_inode_step(proto::TransactionStep::ADD_LINK, link.inode_id());
 }

@@ -62,6 +62,10 @@ const Operation& get_operation(const Request& request) {
       return kSetExtendedAttributeOperation;
     case Request::kSetFileLock:
       return kSetFileLockOperation;
+    case Request::kConvertEntry:
+      return kConvertEntryOperation;
+    case Request::kSetQuota:
+      return kSetQuotaOperation;
     default:
       return kEmptyOperation;
   }

@@ -31,7 +31,7 @@ struct MutationTargets {
   std::optional<InodeId> linked_inode_id;
   // The entry that is created, opened or replaced.
   std::optional<EntryName> created_entry;
-  // The entries whose present inode loses that name.
+  // The entries whose present inode loses that name, or changes its volume.
   absl::InlinedVector<EntryName, 2> unlinked_entries;
   // A regular file that `created_entry` names already loses its contents.
   bool truncates_existing_file = false;
@@ -39,8 +39,17 @@ struct MutationTargets {
   bool adds_records = false;
   // The request gives kNotSupported until this is active.
   const Feature* required_feature = nullptr;
+  // The request creates, changes or deletes a volume, and needs the node key.
+  bool administers_volume = false;
 
-  bool changes_existing_names() const { return linked_inode_id || !unlinked_entries.empty(); }
+  void set_administers_volume() {
+    administers_volume = true;
+    required_feature = &kVolumesFeature;
+  }
+  // The catalog also names a volume's root.
+  bool changes_existing_names() const {
+    return linked_inode_id || !unlinked_entries.empty() || administers_volume;
+  }
 };
 
 // The step to prepare next, or nullopt once the transaction can commit.
@@ -79,6 +88,8 @@ extern const Operation kSetAttributesOperation;
 extern const Operation kAllocateRangeOperation;
 extern const Operation kSetExtendedAttributeOperation;
 extern const Operation kSetFileLockOperation;
+extern const Operation kConvertEntryOperation;
+extern const Operation kSetQuotaOperation;
 
 // An AbortMutation and an unknown operation have no stages.
 const Operation& get_operation(const proto::MutationRequest& request);

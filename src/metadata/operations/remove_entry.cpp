@@ -8,12 +8,19 @@ using Step = proto::TransactionStep;
 
 MutationTargets list_removal_targets(const proto::MutationRequest& request) {
   const proto::RemoveEntry& removal = request.remove_entry();
-  return {.unlinked_entries = {EntryName{removal.directory_id(), removal.name()}}};
+  MutationTargets targets{.unlinked_entries = {EntryName{removal.directory_id(), removal.name()}}};
+  if (removal.deletes_volume()) targets.set_administers_volume();
+  return targets;
 }
 
 NextStep plan_removal(const proto::Transaction& transaction) {
   const proto::RemoveEntry& removal = transaction.request().remove_entry();
   if (transaction.steps().empty()) return make_entry_step(removal.directory_id(), removal.name());
+  if (transaction.steps_size() == 2 && removal.deletes_volume()) {
+    Step step = make_catalog_step(transaction.steps(0));
+    step.mutable_catalog_change()->set_erases_record(true);
+    return step;
+  }
   if (transaction.steps_size() > 1) return std::nullopt;
   const Step& entry_step = transaction.steps(0);
   QFS_RETURN_IF_ERROR(check_entry_exists(entry_step));
@@ -29,18 +36,31 @@ void remove_entry(proto::Transaction& transaction) {
   transaction.mutable_steps(0)->set_changes_entry(true);
 }
 
+Result<void> check_volume_deletion(const proto::RemoveEntry& removal,
+                                   const proto::InodeAttributes& inode) {
+  if (!removal.deletes_volume()) {
+    if (!is_volume_root(inode)) return {};
+    return make_error(ErrorCode::kBusy, "directory_id={} is a volume; use `quorumfs volume delete`",
+                      inode.inode_id());
+  }
+  if (!is_volume_root(inode)) {
+    return make_error(ErrorCode::kInvalidArgument, "inode_id={} is not a volume", inode.inode_id());
+  }
+  if (!inode.is_converting()) return {};
+  return make_error(ErrorCode::kBusy, "the conversion of volume_id={} is unfinished",
+                    inode.inode_id());
+}
+
 // This function and drop_link() also serve the inode that a rename replaces.
-Result<void> authorize_removal(const Mutation&, const InodeUpdate& inode) {
+Result<void> authorize_removal(const Mutation& mutation, const InodeUpdate& inode) {
+  QFS_RETURN_IF_ERROR(
+      check_volume_deletion(mutation.request.remove_entry(), inode.get_attributes()));
   if (!is_directory(inode.get_record())) return {};
   if (inode.get_attributes().size() > 0) {
     return make_error(ErrorCode::kNotEmpty, "directory_id={} has {} entries", inode.get_inode_id(),
                       inode.get_attributes().size());
   }
-  if (inode.get_tables().key_locks.has_lock_with_prefix(
-          keys::make_entry_key(inode.get_inode_id()))) {
-    return make_conflict_error(inode.get_inode_id());
-  }
-  return {};
+  return check_no_entry_locked(inode.get_tables(), inode.get_inode_id());
 }
 
 Result<proto::MutationResponse> drop_link(const Mutation& mutation, InodeUpdate& inode) {

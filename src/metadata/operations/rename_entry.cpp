@@ -61,6 +61,19 @@ NextStep plan_ancestor_check(const proto::Transaction& transaction, InodeId ance
   return make_inode_step(Step::READ_PARENT, ancestor_id);
 }
 
+// A conversion would miss an unfinished directory or a nested volume that moved behind its walk.
+Result<void> check_volumes(const Step& source, const Step& target,
+                           const proto::InodeAttributes& moved_inode) {
+  // A volume's root moves within its parent volume.
+  const proto::InodeAttributes& origin =
+      is_volume_root(moved_inode) ? source.attributes() : moved_inode;
+  if (origin.is_converting()) {
+    return make_entry_error(ErrorCode::kCrossVolume, source,
+                            "is in a tree that is being converted");
+  }
+  return check_entry_volume(target, origin.volume_id());
+}
+
 NextStep plan_rename(const proto::Transaction& transaction) {
   const proto::RenameEntry& rename = transaction.request().rename_entry();
   if (transaction.steps().empty()) {
@@ -81,6 +94,7 @@ NextStep plan_rename(const proto::Transaction& transaction) {
     case Step::READ_PARENT:
       return plan_ancestor_check(transaction, last_step.attributes().parent_id());
     case Step::MOVE_INODE:
+      QFS_RETURN_IF_ERROR(check_volumes(source, transaction.steps(1), last_step.attributes()));
       if (!transaction.steps(1).has_old_entry()) return std::nullopt;
       return make_inode_step(Step::DROP_LINK, transaction.steps(1).old_entry().inode_id());
     default:

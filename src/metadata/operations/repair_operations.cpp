@@ -73,6 +73,16 @@ Result<void> remove_surplus_entry(PartitionTables& tables, const Request& reques
   return apply_entry_step(tables, step, time_ns);
 }
 
+Result<void> set_volume_root_flag(PartitionTables& tables, const Request& request,
+                                  int64_t time_ns) {
+  const proto::VolumeRootFlag& flag = request.volume_root_flag();
+  QFS_ASSIGN_OR_RETURN(Step step, read_entry_step(tables, flag.directory_id(), flag.name()));
+  if (!step.has_old_entry() || step.old_entry().inode_id() != request.inode_id()) return {};
+  *step.mutable_new_entry() = step.old_entry();
+  step.mutable_new_entry()->set_is_volume_root(flag.is_volume_root());
+  return apply_entry_step(tables, step, time_ns);
+}
+
 Result<void> correct_inode(PartitionTables& tables, const Request& request, int64_t time_ns) {
   InodeUpdate inode(tables, request.inode_id());
   QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), request.inode_id(), 0));
@@ -109,7 +119,15 @@ Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& table
       tables.read_leases.check_not_leased(request.inode_id()).map_error([](const Error& error) {
         return Error{ErrorCode::kUnavailable, error.message};
       }));
-  if (request.has_orphan_file_type()) {
+  if ((request.has_catalog_change() || request.has_volume_root_flag()) &&
+      !tables.has_feature(kVolumesFeature)) {
+    return make_error(ErrorCode::kUnavailable, "the leader has not raised the format version yet");
+  }
+  if (request.has_catalog_change()) {
+    tables.catalog.apply_change(request.catalog_change());
+  } else if (request.has_volume_root_flag()) {
+    QFS_RETURN_IF_ERROR(set_volume_root_flag(tables, request, time_ns));
+  } else if (request.has_orphan_file_type()) {
     QFS_ASSIGN_OR_RETURN(const InodeId directory_id, add_orphan_entry(tables, request, time_ns));
     response.set_orphan_directory_id(directory_id);
   } else if (request.has_surplus_entry()) {

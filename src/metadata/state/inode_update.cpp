@@ -108,6 +108,7 @@ void InodeUpdate::delete_inode() {
     tables_.store.erase(keys::make_extended_attribute_key(get_inode_id(), name));
   }
   tables_.file_locks.release_inode_locks(*record_);
+  tables_.usage.record_deletion(*record_);
   tables_.inodes.erase_inode(*std::exchange(record_, nullptr));
 }
 

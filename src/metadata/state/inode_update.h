@@ -18,11 +18,15 @@ class InodeUpdate {
  public:
   // Loads the inode into the cache. Most methods require that it exists.
   InodeUpdate(PartitionTables& tables, InodeId inode_id)
-      : tables_(tables), record_(tables.inodes.find_inode_for_update(inode_id)) {}
+      : tables_(tables), record_(tables.inodes.find_inode_for_update(inode_id)) {
+    if (exists()) tables.usage.track_inode(*record_, /*is_new=*/false);
+  }
   // Allocates an id, which replaces that of `attributes`.
   static InodeUpdate create_inode(PartitionTables& tables,
                                   const proto::InodeAttributes& attributes) {
-    return {tables, tables.inodes.create_inode(attributes).attributes().inode_id()};
+    const proto::InodeRecord& record = tables.inodes.create_inode(attributes);
+    tables.usage.track_inode(record, /*is_new=*/true);
+    return {tables, record.attributes().inode_id()};
   }
   InodeUpdate(const InodeUpdate&) = delete;
 

@@ -61,6 +61,12 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
   tables.extents.set_log_index(context.log_index);
   const size_t contended_count = tables.read_leases.get_contended_inodes().size();
   std::string result = apply_partition_command(parsed);
+  tables.usage.apply_changes(context.log_index);
+  // A small partition is counted by the command that activates the feature.
+  if ((parsed.has_count_usage() || parsed.has_raise_format_version()) &&
+      tables.has_feature(kVolumesFeature)) {
+    tables.usage.count_inodes(tables.inodes, context.log_index);
+  }
   if (tables.read_leases.get_contended_inodes().size() > contended_count) {
     read_leases_changed_.notify_all();
   }
@@ -154,6 +160,13 @@ std::string Partition::apply_partition_command(const Command& command) {
       return encode_empty_success();
     case Command::kRaiseFormatVersion:
       tables.raise_format_version(command.raise_format_version());
+      return encode_empty_success();
+    case Command::kCountUsage:
+      return encode_empty_success();
+    case Command::kSetExceededQuotas:
+      if (tables.has_feature(kVolumesFeature)) {
+        tables.quotas.set_exceeded_quotas(command.set_exceeded_quotas());
+      }
       return encode_empty_success();
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));

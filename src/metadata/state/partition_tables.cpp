@@ -55,6 +55,7 @@ void PartitionTables::trim_caches() {
 void PartitionTables::flush_caches() {
   sessions.flush_cache();
   inodes.flush_cache();
+  usage.flush_cache();
   store.put_record(keys::FixedKey(keys::kHeaderTag), header);
 }
 

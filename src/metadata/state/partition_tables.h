@@ -13,6 +13,9 @@
 #include "metadata/state/inode_table.h"
 #include "metadata/state/log_revision.h"
 #include "metadata/transactions/key_lock_table.h"
+#include "metadata/volumes/quota_table.h"
+#include "metadata/volumes/usage_table.h"
+#include "metadata/volumes/volume_catalog.h"
 
 namespace quorumfs {
 
@@ -56,6 +59,9 @@ struct PartitionTables {
   ReadLeaseTable read_leases{store};
   WatcherRecordTable watcher_records{store};
   WriteLeaseTable write_leases{store};
+  UsageTable usage{store, header};
+  QuotaTable quotas{store};
+  VolumeCatalog catalog{store};
   // Empty except on the leader.
   FileChangeHandler file_change_handler;
 };

@@ -29,6 +29,8 @@ class KeyLockTable {
     bool is_removal = false;
     // As in TransactionStep.
     bool discards_contents = false;
+    // The locked inode changes its volume, so a directory accepts no new entries.
+    bool is_conversion = false;
   };
 
   using HeldLock = std::pair<std::string, LockOwner>;

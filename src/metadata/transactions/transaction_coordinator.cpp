@@ -33,7 +33,7 @@ proto::MutationResponse build_response(const proto::Transaction& transaction) {
   proto::MutationResponse response;
   for (const Step& step : transaction.steps()) {
     if (step.kind() == Step::ENTRY || step.kind() == Step::READ_PARENT ||
-        step.kind() == Step::LOCK_DIRECTORY_MOVES) {
+        step.kind() == Step::LOCK_DIRECTORY_MOVES || step.kind() == Step::UPDATE_CATALOG) {
       continue;
     }
     *(response.has_attributes() ? response.mutable_replaced_attributes()

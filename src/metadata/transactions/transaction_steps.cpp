@@ -14,6 +14,7 @@ constexpr Duration kMaxTimestampLag = 1min;
 std::string get_step_key(const Step& step) {
   if (step.kind() == Step::ENTRY) return keys::make_entry_key(step.inode_id(), step.name());
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return make_directory_move_lock_key();
+  if (step.kind() == Step::UPDATE_CATALOG) return keys::get_tag_begin(keys::kCatalogTag);
   return make_inode_lock_key(step.inode_id());
 }
 
@@ -38,19 +39,28 @@ const Operation& get_step_operation(const Step& step) {
       return kRemoveEntryOperation;
     case Step::MOVE_INODE:
       return kRenameEntryOperation;
+    case Step::CONVERT_INODE:
+      return kConvertEntryOperation;
     default:
       return kSetAttributesOperation;
   }
+}
+
+void copy_volume_fields(const proto::InodeAttributes& attributes, Step& step) {
+  step.mutable_attributes()->set_volume_id(attributes.volume_id());
+  step.mutable_attributes()->set_is_converting(attributes.is_converting());
 }
 
 Result<void> prepare_entry(const PartitionTables& tables, const proto::InodeRecord* directory,
                            Step& step) {
   QFS_RETURN_IF_ERROR(check_directory(directory, step.inode_id()));
   const KeyLockTable::Lock* lock = tables.key_locks.find_lock(make_inode_lock_key(step.inode_id()));
-  if (lock != nullptr && lock->is_removal) return make_conflict_error(step.inode_id());
+  if (lock != nullptr && (lock->is_removal || lock->is_conversion))
+    return make_conflict_error(step.inode_id());
   step.mutable_attributes()->set_mode(directory->attributes().mode());
   step.mutable_attributes()->set_gid(directory->attributes().gid());
   step.mutable_attributes()->set_is_buffered(directory->attributes().is_buffered());
+  copy_volume_fields(directory->attributes(), step);
   if (!tables.store.get_record(get_step_key(step), *step.mutable_old_entry())) {
     step.clear_old_entry();
   }
@@ -74,6 +84,7 @@ Result<void> prepare_inode_change(const Mutation& mutation, const MutationTarget
   QFS_RETURN_IF_ERROR(authorize_change(get_step_operation(step), mutation, inode));
   const proto::InodeAttributes& attributes = inode.get_attributes();
   step.mutable_attributes()->set_mode(attributes.mode());
+  copy_volume_fields(attributes, step);
   const bool drops_last_link = drops_link && attributes.link_count() == 1;
   step.set_discards_contents(S_ISREG(attributes.mode()) &&
                              (drops_last_link || targets.truncates_existing_file));
@@ -83,8 +94,15 @@ Result<void> prepare_inode_change(const Mutation& mutation, const MutationTarget
 Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
                           const MutationTargets& targets, Step& step) {
   if (step.kind() == Step::NEW_INODE) {
-    step.set_inode_id(InodeUpdate::create_inode(tables, step.attributes()).get_inode_id());
+    const bool creates_volume = mutation.request.create_inode().creates_volume();
+    if (!creates_volume) QFS_RETURN_IF_ERROR(tables.quotas.check_creation(step.attributes()));
+    InodeUpdate inode = InodeUpdate::create_inode(tables, step.attributes());
+    step.set_inode_id(inode.get_inode_id());
     step.mutable_attributes()->set_inode_id(step.inode_id());
+    if (creates_volume) {
+      inode.change_attributes(mutation.time_ns).set_volume_id(step.inode_id());
+      copy_volume_fields(inode.get_attributes(), step);
+    }
     if (replay_lease_grant(tables, mutation.request, step.inode_id())) {
       step.mutable_attributes()->set_write_lease_id(mutation.request.requested_lease().lease_id());
     }
@@ -93,6 +111,9 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
   if (tables.key_locks.find_lock(get_step_key(step)) != nullptr)
     return make_conflict_error(step.inode_id());
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return {};
+  if (step.kind() == Step::UPDATE_CATALOG) {
+    return tables.catalog.prepare_step(mutation.request, step.catalog_change());
+  }
 
   const InodeUpdate inode(tables, step.inode_id());
   if (step.kind() == Step::READ_PARENT) {
@@ -121,6 +142,9 @@ int64_t get_entry_change_time(const proto::Transaction& transaction,
 
 void commit_step(PartitionTables& tables, const proto::Transaction& transaction, Step& step) {
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return;
+  if (step.kind() == Step::UPDATE_CATALOG) {
+    return tables.catalog.commit_step(transaction.request(), step.catalog_change());
+  }
   InodeUpdate inode(tables, step.inode_id());
   // The locks keep the inode alive, so only a failed disk or a dangling entry makes it absent.
   if (!inode.exists()) return;
@@ -153,6 +177,13 @@ Step make_entry_step(InodeId directory_id, const std::string& name) {
   return step;
 }
 
+Step make_catalog_step(const Step& entry_step) {
+  Step step = make_inode_step(Step::UPDATE_CATALOG, kRootInodeId);
+  step.mutable_catalog_change()->set_volume_id(entry_step.old_entry().inode_id());
+  step.mutable_catalog_change()->set_parent_volume_id(entry_step.attributes().volume_id());
+  return step;
+}
+
 Failure make_entry_error(ErrorCode code, const Step& entry_step, std::string_view problem) {
   return make_entry_error(code, entry_step.inode_id(), entry_step.name(), problem);
 }
@@ -174,10 +205,22 @@ Result<void> check_entry_type(const Step& entry_step, bool expects_directory) {
              : make_entry_error(ErrorCode::kIsDirectory, entry_step, "is a directory");
 }
 
+Result<void> check_entry_volume(const Step& entry_step, VolumeId volume_id) {
+  if (entry_step.attributes().volume_id() == volume_id) return {};
+  return make_entry_error(ErrorCode::kCrossVolume, entry_step,
+                          "is in another volume than the source");
+}
+
+Result<void> check_no_entry_locked(const PartitionTables& tables, InodeId directory_id) {
+  if (!tables.key_locks.has_lock_with_prefix(keys::make_entry_key(directory_id))) return {};
+  return make_conflict_error(directory_id);
+}
+
 void link_entry(Step& entry_step, const proto::InodeAttributes& attributes) {
   entry_step.set_changes_entry(true);
   entry_step.mutable_new_entry()->set_inode_id(attributes.inode_id());
   entry_step.mutable_new_entry()->set_file_type(attributes.mode() & S_IFMT);
+  entry_step.mutable_new_entry()->set_is_volume_root(is_volume_root(attributes));
 }
 
 Failure make_conflict_error(InodeId inode_id) {
@@ -204,9 +247,9 @@ void lock_steps(PartitionTables& tables, const StepList& steps, LockOwner owner,
                 bool blocks_readers) {
   for (const Step& step : steps) {
     if (!holds_lock(tables, step)) continue;
-    tables.key_locks.lock_key(
-        get_step_key(step),
-        {owner, blocks_readers, step.kind() == Step::DROP_LINK, step.discards_contents()});
+    tables.key_locks.lock_key(get_step_key(step),
+                              {owner, blocks_readers, step.kind() == Step::DROP_LINK,
+                               step.discards_contents(), step.kind() == Step::CONVERT_INODE});
   }
 }
 

@@ -14,11 +14,17 @@ using StepList = google::protobuf::RepeatedPtrField<proto::TransactionStep>;
 // For the plans of the operations.
 proto::TransactionStep make_inode_step(proto::TransactionStep::Kind kind, InodeId inode_id);
 proto::TransactionStep make_entry_step(InodeId directory_id, const std::string& name);
+// Returns the step that records the volume whose root the entry names.
+proto::TransactionStep make_catalog_step(const proto::TransactionStep& entry_step);
 Failure make_entry_error(ErrorCode code, const proto::TransactionStep& entry_step,
                          std::string_view problem);
 Result<void> check_entry_exists(const proto::TransactionStep& entry_step);
 Result<void> check_entry_absent(const proto::TransactionStep& entry_step);
 Result<void> check_entry_type(const proto::TransactionStep& entry_step, bool expects_directory);
+// Errors: kCrossVolume unless the entry's directory belongs to `volume_id`.
+Result<void> check_entry_volume(const proto::TransactionStep& entry_step, VolumeId volume_id);
+// Errors: kConflict.
+Result<void> check_no_entry_locked(const PartitionTables& tables, InodeId directory_id);
 // Makes the entry name the inode of `attributes` at the commit.
 void link_entry(proto::TransactionStep& entry_step, const proto::InodeAttributes& attributes);
 

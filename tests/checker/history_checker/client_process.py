@@ -21,6 +21,7 @@ from .idle_file_workload import run_idle_file_thread
 from .interfaces import FileSystem, Library, Mount, WritebackMount
 from .lock_workload import run_lock_thread
 from .path_workload import PathWorkload
+from .quota_workload import run_quota_thread
 from .recorder import Recorder, start_thread
 from .serial_workload import run_serial_reader
 
@@ -86,6 +87,10 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
             "log_observer": lambda: run_log_observer_thread(directory, stop_event),
             "job": lambda: run_job_thread(directory, recorder, client == 0, stop_event),
         }
+    if isinstance(file_system, Library):
+        functions["quota"] = functools.partial(
+            run_quota_thread, file_system.client, recorder, stop_event
+        )
     if client == 0:
         functions["swapper"] = paths.run_directory_swapper
     # The threads of one client use different files, because the kernel queues writers per inode.

@@ -173,28 +173,28 @@ class Library:
     def __init__(self, config_path: Path) -> None:
         import quorumfs  # Mounts and the checks do not need the native module.
 
-        self._file_system = quorumfs.FileSystem(config_path)
+        self.client = quorumfs.FileSystem(config_path)
 
     def open_file(self, path: str, mode: OpenMode) -> File:
-        return LibraryFile(self._file_system.open(f"/{path}", mode))
+        return LibraryFile(self.client.open(f"/{path}", mode))
 
     def recreate_file(self, path: str) -> None:
-        self._file_system.recreate(f"/{path}").close()
+        self.client.recreate(f"/{path}").close()
 
     def get_size(self, path: str) -> int:
-        return int(self._file_system.stat(f"/{path}").size)
+        return int(self.client.stat(f"/{path}").size)
 
     def list_directory(self, path: str) -> list[str]:
-        return list(self._file_system.listdir(f"/{path}"))
+        return list(self.client.listdir(f"/{path}"))
 
     def create_directories(self, path: str) -> None:
-        self._file_system.makedirs(f"/{path}")
+        self.client.makedirs(f"/{path}")
 
     def rename_path(self, old_path: str, new_path: str) -> None:
-        self._file_system.rename(f"/{old_path}", f"/{new_path}")
+        self.client.rename(f"/{old_path}", f"/{new_path}")
 
     def unlink_file(self, path: str) -> None:
-        self._file_system.unlink(f"/{path}")
+        self.client.unlink(f"/{path}")
 
 
 class Mount:

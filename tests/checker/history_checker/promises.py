@@ -11,6 +11,7 @@ from .history import Fault, History, LoadInterval, Operation, Result
 from .lock_workload import LOCK_KEY, find_exclusion_violations
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
 from .open_files import find_lost_open_files
+from .quota_workload import QUOTA_KEY, find_quota_violations
 
 WRITE_DEADLINE_SECONDS = 2.0
 WRITE_QUORUM = 12
@@ -36,6 +37,7 @@ _RULES_BY_KEY = {
     LOCK_KEY: ("mutual_exclusion", find_exclusion_violations),
     LOG_KEY: ("overwritten_append", find_overwritten_appends),
     JOB_KEY: ("repeated_rename", find_repeated_claims),
+    QUOTA_KEY: ("quota", find_quota_violations),
 }
 
 

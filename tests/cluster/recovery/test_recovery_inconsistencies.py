@@ -63,7 +63,11 @@ def create_directory_in_partition_1(cluster, path):
 
 
 def lose_changes_of_partition_1(cluster, apply_changes, prepare_recovery=lambda: None):
-    member_indexes = list_member_indexes(cluster.get_report("status")["partitions"][1])
+    lose_changes_of_partition(cluster, 1, apply_changes, prepare_recovery)
+
+
+def lose_changes_of_partition(cluster, partition_id, apply_changes, prepare_recovery=lambda: None):
+    member_indexes = list_member_indexes(cluster.get_report("status")["partitions"][partition_id])
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes(member_indexes[:4])
     apply_changes()
@@ -71,7 +75,7 @@ def lose_changes_of_partition_1(cluster, apply_changes, prepare_recovery=lambda:
     prepare_recovery()
     with run_nodes(cluster, member_indexes[:4]):
         wait_until(lambda: cluster.run_command(
-            "admin", "recover", 1, "--yes", check=False).returncode == 0)
+            "admin", "recover", partition_id, "--yes", check=False).returncode == 0)
     cluster.start()
 
 

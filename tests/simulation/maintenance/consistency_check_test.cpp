@@ -74,7 +74,8 @@ TEST_F(ConsistencyCheckTest, InodeWithoutAnEntryIsFound) {
 
 TEST_F(ConsistencyCheckTest, EntryWithoutAnInodeAndItsLeakedExtentAreFound) {
   erase_records(get_partition_id(), encode_key(keys::kInodeTag, get_inode_id()));
-  EXPECT_THAT(find_problem_kinds(), ElementsAre("dangling_entry", "leaked_reference"));
+  EXPECT_THAT(find_problem_kinds(),
+              ElementsAre("dangling_entry", "leaked_reference", "usage_mismatch"));
 }
 
 TEST_F(ConsistencyCheckTest, ExtentWithoutAReverseIndexEntryIsFound) {

@@ -1,0 +1,48 @@
+"""Volumes after `admin restore` and `admin recover`."""
+
+from administration import write_file
+from local_cluster import wait_until
+from test_recovery_inconsistencies import create_directory_in_partition, lose_changes_of_partition
+
+
+def list_volume_paths(cluster):
+    return [volume["path"] for volume in cluster.get_report("volume", "list")["volumes"]]
+
+
+def test_restore_returns_volumes_usage_and_limits_to_the_backup(start_cluster, tmp_path):
+    cluster = start_cluster(mount_count=0)
+    cluster.run_command("volume", "create", "/show")
+    write_file(cluster, "/show/file", 4096)
+    cluster.run_command("volume", "set", "/show", "--bytes", "4K")
+    expected_volumes = cluster.get_report("volume", "list")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    cluster.run_command("volume", "delete", "-r", "/show")
+    cluster.run_command("volume", "create", "/later")
+    cluster.run_command("admin", "restore-path", tmp_path / "backup", "/show", "/later/copy")
+    assert cluster.get_report("volume", "usage", "/later")["used_bytes"] == 4096
+
+    cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    assert cluster.get_report("volume", "list") == expected_volumes
+    assert cluster.get_report("volume", "usage", "/show")["used_bytes"] == 4096
+    cluster.run_command("fsck")
+    wait_until(lambda: "quota_exceeded" in cluster.run_command(
+        "put", "-", "/show/new", input="data", check=False).stderr)
+
+
+def test_recovery_of_partition_0_makes_the_catalog_agree_with_the_inodes(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    for path in ["/converted", "/shows", "/shows/deleted"]:
+        create_directory_in_partition(cluster, path, 1)
+    create_directory_in_partition(cluster, "/converted/reverted", 0)
+    cluster.run_command("volume", "create", "--existing", "/shows/deleted")
+
+    def change_volumes():
+        cluster.run_command("volume", "delete", "/shows/deleted")
+        cluster.run_command("volume", "create", "--existing", "/converted")
+
+    lose_changes_of_partition(cluster, 0, change_volumes)
+    assert list_volume_paths(cluster) == ["/", "/converted"]
+    (problem,) = cluster.get_report("fsck", check=False)["problems"]
+    assert problem["kind"] == "volume_mismatch" and "/converted/reverted" in problem["description"]
+    cluster.run_command("volume", "create", "--existing", "/converted")
+    cluster.run_command("fsck")

@@ -1,0 +1,1 @@
+add_quorumfs_test(volume_simulation quorumfs_test_support)
