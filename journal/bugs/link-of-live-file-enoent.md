@@ -6,7 +6,7 @@
 
 **Cause.** The kernel decrements its link count when the caller of `unlink` next runs. Another process's reply had stored the lower count before that, so it reached 0, for which `vfs_link` gives `ENOENT`.
 
-**Fix.** A reply with a lower count waits until that caller has run. Reporting a higher count instead would be visible in `stat`.
+**First fix.** A reply with a lower count waits until that caller has run. Reporting a higher count instead would be visible in `stat`.
 
 **Cost.** That wait, for files with several links only. If the caller of `unlink` cannot be inspected, the mount [waits for the inode's lock](stale-kernel-size.md) instead.
 
@@ -15,6 +15,20 @@ A lookup of another link therefore replaces the record from which an UNLINK or R
 Looking the entry up again in that case gave 0 of 3,509. That is the fix. It costs such a caller up to one more lookup per `unlink` or `rename`.
 `test_link_of_an_uninspectable_caller_succeeds_beside_lookups_and_removals` shows it.
 
-**Still open.** By reading, the wait for the inode's lock ends after 5 s, so the older test of such callers may still fail.
+## The wait was no proof
 
-**Test.** `test_link_succeeds_beside_a_delayed_unlink_of_another_link` in `tests/cluster/test_kernel_attributes.py`.
+`test_link_succeeds_beside_lookups_and_removals` later failed once in CI. That failure did not repeat here, but the wait had these gaps:
+
+| Gap | Evidence |
+|---|---|
+| It took a caller that `/proc/ID/syscall` shows as sleeping for one that has run. A thread whose wakeup is in progress is shown in its old call | A process that had just been woken through a pipe still showed its `read` in 10 of 3,000 trials |
+| With cached entries, the UNLINK found no node, so nothing waited | `test_link_count_is_decremented_once_for_a_cached_entry` failed in its first iteration |
+| The wait ended after 10 s, and listings, creations and refreshes did not wait | By reading |
+| The kernel can discard the reply that reports another mount's link, and then decrement a count of 1 | By reading. `test_link_succeeds_beside_the_removal_of_a_link_of_another_mount` passed before too |
+
+**Second fix.** [No reply can lower the count](../../docs/design/kernel-caches.md#link-counts) until a later call holds the inode's lock, which the caller of the removal holds until its decrement.
+The kernel is made to discard those replies. `fuse_do_getattr` fills `stat` from the reply all the same, so programs see the true count.
+
+**Cost.** One barrier at the first lookup or GETATTR after the removal of one of several links. With `attribute_timeout_ms`, a lookup for each removal or rename whose node is unknown.
+
+**Rejected by reading.** Always reporting a higher count in lookups: the last `unlink` would not reach 0, so inotify would omit `IN_DELETE_SELF`.

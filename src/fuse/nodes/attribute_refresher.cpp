@@ -5,6 +5,7 @@
 
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/nodes/link_removal.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -47,8 +48,8 @@ Result<void> store_and_read_attributes(const Descriptor& root, const std::string
   if (directory.get_number() < 0) return make_system_error(errno, "open the refresh directory");
   // It fails on a read-only mount. That has no writes, so the reply to the lookup below suffices.
   mknodat(directory.get_number(), kCreatedName, S_IFREG, 0);
-  if (statx(directory.get_number(), kVerifiedName, AT_STATX_DONT_SYNC, STATX_BASIC_STATS,
-            &status) != 0) {
+  if (statx(directory.get_number(), kVerifiedName, AT_STATX_DONT_SYNC | AT_SYMLINK_NOFOLLOW,
+            STATX_BASIC_STATS, &status) != 0) {
     return make_system_error(errno, "statx in the refresh directory");
   }
   return {};
@@ -384,6 +385,7 @@ void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
   MountNode& node = *refresh.node;
   FileAttributes attributes = node.kernel_attributes.get_latest();
   attributes.size = node.kernel_attributes.get_expected_size();
+  if (has_pending_link_removal(node)) ++attributes.link_count;
   refresh.has_reached_mount = true;
   refresh.sent_size = attributes.size;
   node.kernel_attributes.add_possible_size(attributes.size);

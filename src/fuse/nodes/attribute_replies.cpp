@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "fuse/nodes/link_removal.h"
+
 namespace quorumfs {
 namespace {
 
@@ -64,7 +66,13 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
 fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Selection selection,
                                        const FileAttributes& attributes, TimePoint request_time) {
   MountNode& node = *context.nodes.get_node(selection.node_id);
-  const FileAttributes latest = record_attributes(context, node, attributes, request_time);
+  FileAttributes latest = record_attributes(context, node, attributes, request_time);
+  if (has_pending_link_removal(node)) {
+    context.session.discard_earlier_attribute_replies(node.node_id);
+    // For an unconditional reply. Without a timeout, stat(2) does not return this count.
+    ++latest.link_count;
+    selection.is_cacheable = false;
+  }
   const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
                                    ? get_cache_seconds(context, latest, request_time)
                                    : 0;

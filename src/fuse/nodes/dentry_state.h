@@ -36,12 +36,11 @@ struct DentryState {
     TimePoint time;
   };
 
-  // The last unlink, or replacing rename, of one of several links.
+  // The last unlink, or replacing rename, of one of the node's links.
   struct LinkRemoval {
-    pid_t thread_id = 0;
-    uint32_t old_link_count = 0;
-    TimePoint reply_time;
-    Event answered;
+    EntryKey entry;
+    bool has_other_link = false;
+    std::optional<TimePoint> reply_time;
   };
 
   bool is_at_entry(EntryKey entry) const { return key == entry && !offered_entry; }

@@ -34,6 +34,7 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
     truncation_overlap_end_time_ = now + kMaxWriteDuration;
   }
   latest_ = attributes;
+  min_link_count_ = std::min(min_link_count_, attributes.link_count);
   add_possible_size(attributes.size);
   add_possible_size(expected_size_);
   request_time_ = std::max(request_time_, request_time);
@@ -85,6 +86,14 @@ void KernelAttributes::record_unconditional_reply(pid_t thread_id, TimePoint now
 
 void KernelAttributes::confirm_changes(uint64_t change_count) {
   confirmed_count_ = std::max(confirmed_count_, change_count);
+}
+
+void KernelAttributes::confirm_link_count(uint32_t link_count) {
+  min_link_count_ = std::min(link_count, latest_.link_count);
+}
+
+void KernelAttributes::record_link_removal() {
+  if (min_link_count_ > 0) --min_link_count_;
 }
 
 std::optional<KernelAttributes::UnconditionalReply> KernelAttributes::take_outdated_reply() {

@@ -42,10 +42,16 @@ class KernelAttributes {
   void reset_possible_sizes();
   void record_change() { ++change_count_; }
   void confirm_changes(uint64_t change_count);
+  // The kernel has stored `link_count` or a later one, or does so before it releases the inode's
+  // lock.
+  void confirm_link_count(uint32_t link_count);
+  void record_link_removal();
 
   const FileAttributes& get_latest() const { return latest_; }
   // The size of get_latest(), raised by the writes that it may lack.
   uint64_t get_expected_size() const { return expected_size_; }
+  // A lower bound of the kernel's link count after the recorded removals.
+  uint32_t get_min_link_count() const { return min_link_count_; }
   uint64_t get_change_count() const { return change_count_; }
   bool is_confirmed(uint64_t change_count) const { return confirmed_count_ >= change_count; }
   // Returns the last unconditional reply, if a change has followed it.
@@ -74,6 +80,7 @@ class KernelAttributes {
   PossibleSizes possible_sizes_;
   uint64_t replaced_sequence_number_ = 0;
   uint64_t last_write_end_offset_ = 0;
+  uint32_t min_link_count_ = UINT32_MAX;
   uint64_t change_count_ = 0;
   uint64_t confirmed_count_ = 0;
   std::optional<UnconditionalReply> unconditional_reply_;

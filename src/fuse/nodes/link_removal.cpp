@@ -2,38 +2,89 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include "fuse/nodes/attribute_replies.h"
-
 namespace quorumfs {
+namespace {
+
+// For a call of the mount that may need a kernel lock which the waiting caller holds.
+constexpr Duration kKernelLockTimeout = 50ms;
+
+// Stores the recorded link count in the kernel's inode.
+Task<void> store_link_count(MountContext& context, std::shared_ptr<MountNode> node,
+                            bool is_root_locked) {
+  KernelAttributes& attributes = node->kernel_attributes;
+  const uint32_t link_count = attributes.get_latest().link_count;
+  const uint64_t change_count = attributes.get_change_count();
+  if (attributes.is_confirmed(change_count)) co_return;
+  Task<Result<void>> refresh = context.attribute_refresher.refresh_attributes(node);
+  if (is_root_locked) {
+    co_await run_with_deadline(std::move(refresh), context.get_time() + kKernelLockTimeout);
+  } else {
+    std::ignore = co_await refresh;
+  }
+  if (attributes.is_confirmed(change_count)) attributes.confirm_link_count(link_count);
+}
+
+Task<std::shared_ptr<MountNode>> find_removed_node(KernelRequest& request, fuse_ino_t parent,
+                                                   std::string name) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node =
+      context.node_selector.find_last_node(request.get_caller().pid, {parent, name});
+  if (node || context.options.attribute_timeout == 0s) co_return node;
+  // The kernel may have used a cached entry, and a node records only one of its entries.
+  const Result<FileAttributes> attributes =
+      co_await context.client.look_up_entry(context.nodes.get_inode_id(parent), name);
+  co_return attributes ? context.nodes.find_node(attributes->handle) : nullptr;
+}
+
+}  // namespace
 
 KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, std::string name,
-                                   Task<Result<void>> mutation) {
+                                   Task<Result<void>> mutation, fuse_ino_t source_parent) {
   MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_caller().pid;
-  const std::shared_ptr<MountNode> node =
-      context.node_selector.find_last_node(thread_id, {parent, name});
-  const uint32_t link_count =
-      node && !S_ISDIR(node->mode) ? node->kernel_attributes.get_latest().link_count : 0;
-  const auto removal = std::make_shared<DentryState::LinkRemoval>(thread_id, link_count);
-  if (link_count > 1) node->dentry.link_removal = removal;
-  const absl::Cleanup finish_removal = [&] {
-    removal->reply_time = context.get_time();
-    removal->answered.set();
-  };
+  const std::shared_ptr<MountNode> node = co_await find_removed_node(request, parent, name);
+  const auto removal = std::make_shared<DentryState::LinkRemoval>(EntryKey(parent, name));
+  const absl::Cleanup finish_removal = [&] { removal->reply_time = context.get_time(); };
+  if (node && !S_ISDIR(node->mode)) {
+    KernelAttributes& attributes = node->kernel_attributes;
+    // The caller holds the inode's lock, so the kernel has counted the previous removal.
+    node->dentry.link_removal.reset();
+    removal->has_other_link = attributes.get_latest().link_count > 1;
+    if (removal->has_other_link) {
+      if (attributes.get_min_link_count() <= 1) attributes.record_change();
+      co_await store_link_count(context, node,
+                                parent == FUSE_ROOT_ID || source_parent == FUSE_ROOT_ID);
+    }
+    attributes.record_link_removal();
+    node->dentry.link_removal = removal;
+  }
   QFS_CO_RETURN_IF_ERROR(co_await mutation);
-  if (link_count > 1) context.session.write_next_reply_immediately();
   co_return request.reply_success();
 }
 
-Task<void> wait_for_link_removal(MountContext& context, MountNode& node,
-                                 const FileAttributes& attributes) {
-  while (node.dentry.link_removal &&
-         attributes.link_count < node.dentry.link_removal->old_link_count) {
-    const std::shared_ptr<DentryState::LinkRemoval> removal = node.dentry.link_removal;
-    co_await removal->answered.wait();
-    co_await wait_until_reply_applied(context, node, removal->thread_id, removal->reply_time);
-    if (node.dentry.link_removal == removal) node.dentry.link_removal.reset();
+Task<void> wait_for_link_removal(MountContext& context, std::shared_ptr<MountNode> node) {
+  if (!has_pending_link_removal(*node)) co_return;
+  if (const std::optional<TimePoint> reply_time = node->dentry.link_removal->reply_time) {
+    TaskScope scope(context.client.get_runtime());
+    scope.spawn(context.attribute_refresher.wait_for_inode_lock(node, *reply_time));
+    co_await scope.join(context.get_time() + kKernelLockTimeout);
   }
+}
+
+Task<void> restore_link_count(MountContext& context, std::shared_ptr<MountNode> node,
+                              EntryKey entry) {
+  const std::shared_ptr<DentryState::LinkRemoval> removal = node->dentry.link_removal;
+  if (!removal || node->kernel_attributes.get_min_link_count() > 0 || entry == removal->entry) {
+    co_return;
+  }
+  removal->has_other_link = true;
+  node->kernel_attributes.record_change();
+  co_await store_link_count(context, node, entry.parent_id == FUSE_ROOT_ID);
+}
+
+bool has_pending_link_removal(const MountNode& node) {
+  const DentryState::LinkRemoval* removal = node.dentry.link_removal.get();
+  return removal != nullptr && removal->has_other_link &&
+         node.inode_lock_time <= removal->reply_time.value_or(TimePoint::max());
 }
 
 }  // namespace quorumfs

@@ -44,10 +44,7 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
-  if (attributes) {
-    co_await wait_for_link_removal(context, node, *attributes);
-    co_return record_attributes(context, node, *attributes, request_time);
-  }
+  if (attributes) co_return record_attributes(context, node, *attributes, request_time);
   // The cluster retains only regular files, but the kernel can still be using any other inode.
   if (has_error(attributes, ErrorCode::kFileGone) && !S_ISREG(node.mode)) {
     attributes = node.kernel_attributes.get_latest();
@@ -72,6 +69,7 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await fetch_attributes(request, *node));
+  co_await wait_for_link_removal(context, node);
   if (attributes.is_regular_file()) {
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   } else if (attributes.is_directory()) {
@@ -81,6 +79,8 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
     // The next use of ".." must cause another request.
     if (!node->dentry.has_parent(attributes.parent_id)) attributes.lease_expiry = {};
   }
+  // stat(2) also returns a reply that the kernel does not store.
+  if (has_pending_link_removal(*node)) context.session.discard_earlier_attribute_replies(node_id);
   co_return reply_with_attributes(request, attributes);
 }
 

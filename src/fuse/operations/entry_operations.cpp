@@ -71,7 +71,10 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
-  if (node) co_await wait_for_link_removal(context, *node, attributes);
+  if (node && node->dentry.link_removal) {
+    co_await restore_link_count(context, node, {parent, name});
+    co_await wait_for_link_removal(context, node);
+  }
   QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,
                           co_await select_node(request, {parent, name}, name, attributes));
   // The truncation of a repeated open can then tell that the file existed during its call.
@@ -158,8 +161,12 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
                           co_await context.client.create_hard_link(
                               node->handle.inode_id, context.nodes.get_inode_id(parent), name));
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
-  co_return send_entry(request,
-                       make_created_entry(request, {parent, name}, attributes, request_time));
+  // The caller holds the inode's lock, so the kernel has counted the last removal.
+  node->dentry.link_removal.reset();
+  const fuse_entry_param entry =
+      make_created_entry(request, {parent, name}, attributes, request_time);
+  node->kernel_attributes.confirm_link_count(attributes.link_count);
+  co_return send_entry(request, entry);
 }
 
 KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
@@ -187,7 +194,8 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
       request, new_parent, new_name,
       context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,
                                   context.nodes.get_inode_id(new_parent), new_name,
-                                  flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace)));
+                                  flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace),
+      old_parent));
   context.node_selector.record_rename({old_parent, old_name}, {new_parent, new_name},
                                       context.get_time());
   co_return Result<void>{};

@@ -3,7 +3,6 @@
 #include "client/attribute_conversion.h"
 #include "client/file_watcher.h"
 #include "fuse/nodes/attribute_replies.h"
-#include "fuse/nodes/link_removal.h"
 
 namespace quorumfs {
 namespace {
@@ -232,10 +231,7 @@ Task<Result<FileAttributes>> OpenFileUpdater::load_attributes(const FileState& f
   } else {
     attributes = *file.notified_attributes;
   }
-  if (node) {
-    co_await wait_for_link_removal(context_, *node, attributes);
-    record_attributes(context_, *node, attributes, request_time);
-  }
+  if (node) record_attributes(context_, *node, attributes, request_time);
   co_return attributes;
 }
 

@@ -8,6 +8,7 @@ import mmap
 import os
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -19,6 +20,8 @@ from mount_support import (
     start_process,
 )
 from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
+
+AT_EMPTY_PATH, AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x2000, 0x4000, 4
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -182,6 +185,48 @@ def test_link_succeeds_beside_lookups_and_removals(shared_directories, remote, r
         for index in range(200):
             time.sleep(index % 5 * 0.002)
             link_and_remove()
+
+
+def test_link_succeeds_beside_the_removal_of_a_link_of_another_mount(shared_directories, remote):
+    directory, remote_directory = shared_directories
+
+    def link_and_unlink_remotely():
+        os.link(directory / "file", directory / "local" / "link")
+        os.unlink(remote_directory / "local" / "link")
+
+    for name in ("local", "remote"):
+        (directory / name).mkdir()
+    # The kernel discards the reply of a lookup that overlaps a write.
+    with open_descriptor(directory / "file", os.O_WRONLY) as descriptor, \
+            repeat_in_background(lambda: os.pwrite(descriptor, b"x", 0), 4), \
+            repeat_in_background(link_and_unlink_remotely):
+        for _ in range(100):
+            os.link(remote_directory / "file", remote_directory / "remote" / "link")
+            os.unlink(directory / "remote" / "link")
+
+
+def test_link_count_is_decremented_once_for_a_cached_entry(shared_cluster, shared_directories):
+    def read_link_count(flags):
+        status = ctypes.create_string_buffer(256)
+        assert libc.statx(descriptor, b"", AT_EMPTY_PATH | flags, STATX_NLINK, status) == 0
+        return int.from_bytes(status[16:20], sys.byteorder)
+
+    def link_and_unlink():
+        for name in ("first", "second"):
+            os.link(directory / "file", directory / name)
+        for name in ("second", "first"):
+            os.unlink(directory / name)
+        # With a count of 0 in the kernel's inode, link() gives ENOENT.
+        assert read_link_count(AT_STATX_DONT_SYNC) > 0
+
+    libc = ctypes.CDLL(None)
+    (shared_directories[0] / "file").touch()
+    options = "attribute_timeout_ms=1000"
+    with mount_directory(shared_cluster, shared_directories[0], options) as directory, \
+            open_descriptor(directory / "file", os.O_PATH) as descriptor, \
+            repeat_in_background(lambda: read_link_count(AT_STATX_FORCE_SYNC)), \
+            repeat_with_scheduling_delays(link_and_unlink):
+        time.sleep(3)
 
 
 def test_stat_of_the_target_of_a_running_copy_succeeds(shared_directories):
