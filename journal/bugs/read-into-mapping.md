@@ -30,3 +30,18 @@ and the median read of 4 KiB took 1.2 ms instead of 0.52 ms in one run. Not trie
 
 **Tests.** `tests/cluster/test_mappings_beside_calls.py`, and `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `test_page_writes.py`.
 `test_read_of_an_uninspectable_caller_into_a_mapping_is_stored` in `test_kernel_limits.py` is expected to fail.
+
+## Asynchronous reads
+
+The first test of an AIO read into a mapping, `test_asynchronous_read_into_a_mapping_is_stored`, **deadlocked the mount**. The completion calls `fuse_release_user_pages`, which locks each page of the buffer,
+in the thread that writes the reply. That was the event loop. An `mmap` held the lock in `fuse_launder_folio`, and waited for the loop to answer the page write.
+While the mount has a mapped file with a writer, replies to direct reads now have their own threads.
+
+The loss itself is a limit of FUSE. `fuse_file_mmap` drops the pinned page without a request. `fuse_read_in` has no address, and the caller may reuse its control block or ring entry once the submission has returned.
+
+| Attempt | Result |
+|---|---|
+| Answer the page write only after all reads in progress, so that their completion dirties the page again | Built, and the data was still lost. The completion waits for the page's lock, under which the page is dropped |
+| Copy to the address in a ring entry that matches the request | By reading: finished entries look the same, so the mount would overwrite memory that the program has reused. AIO leaves no entry |
+| Fail the asynchronous reads that overlap a page write | By reading: that fails reads into private memory too. It also misses a page that is dropped between `fuse_get_user_pages` and the request |
+| Clear `FUSE_ASYNC_DIO`, so that the caller waits | [Built earlier](../decisions/mount-caller-rules.md): io_uring reads return wrong bytes |

@@ -140,6 +140,10 @@ Result<void> KernelRequest::reply_success() const {
   return {};
 }
 
+void KernelRequest::prepare_read_reply() const {
+  if (!context_.writable_mapping_node_ids.empty()) context_.session.allow_next_reply_to_block();
+}
+
 Result<void> KernelRequest::reply_unreachable_mount() const {
   context_.failed_request_log.record_failure(
       get_origin(), {ErrorCode::kUnavailable, "the mount is detached from its path, or covered"});
@@ -175,6 +179,7 @@ void KernelRequest::reply_error(const Error& error) {
   } else if (opcode_ != FUSE_RELEASE && is_cluster_failure(error)) {
     context_.failed_request_log.record_failure(get_origin(), error);
   }
+  if (opcode_ == FUSE_READ) prepare_read_reply();
   fuse_reply_err(std::exchange(raw_request_, nullptr), get_errno(error.code));
 }
 

@@ -69,6 +69,9 @@ class KernelRequest final : private WorkItem {
 
   // The reply of an operation that returns nothing.
   Result<void> reply_success() const;
+  // Call it directly before any reply to a READ. The reply to an asynchronous read locks the pages
+  // of its buffer, and the holder of a mapped page's lock can be waiting for a page write.
+  void prepare_read_reply() const;
   // Replies ENOTCONN, because this process has no path through which it could update the kernel.
   Result<void> reply_unreachable_mount() const;
 

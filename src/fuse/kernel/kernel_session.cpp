@@ -189,7 +189,8 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     return writev(descriptor, parts, part_count);
   Buffer payload = std::exchange(self.next_reply_payload_, {});
   const size_t copied_part_count = payload.empty() ? part_count : part_count - 1;
-  self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload));
+  self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload),
+                                std::exchange(self.may_next_reply_block_, false));
   return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
 }
 

@@ -64,6 +64,8 @@ class KernelSession {
   }
   // Makes the next reply wake its caller before it returns.
   void write_next_reply_immediately() { is_next_reply_immediate_ = true; }
+  // Writes the next reply on a thread that no other kind of reply needs.
+  void allow_next_reply_to_block() { may_next_reply_block_ = true; }
 
   static MountContext& get_context(fuse_req_t request) {
     return static_cast<KernelSession*>(fuse_req_userdata(request))->context_;
@@ -90,6 +92,7 @@ class KernelSession {
   bool is_receive_buffer_shared_ = false;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   bool is_next_reply_immediate_ = false;
+  bool may_next_reply_block_ = false;
   Buffer next_reply_payload_;
   std::optional<ReplyWriter> reply_writer_;
   std::optional<ConnectionWatchdog> watchdog_;

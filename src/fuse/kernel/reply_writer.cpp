@@ -14,15 +14,21 @@ constexpr size_t kLargePayloadBytes = 256 << 10;
 }  // namespace
 
 ReplyWriter::ReplyWriter(EventLoop& loop, int descriptor)
-    : loop_(loop), descriptor_(descriptor), threads_(loop, kMaxThreadCount) {}
+    : loop_(loop),
+      descriptor_(descriptor),
+      blocked_reply_threads_(loop, kMaxThreadCount),
+      threads_(loop, kMaxThreadCount) {
+  blocked_reply_threads_.start_first_thread();
+}
 
-void ReplyWriter::add_reply(std::span<const iovec> parts, Buffer payload) {
+void ReplyWriter::add_reply(std::span<const iovec> parts, Buffer payload, bool may_block) {
   Reply& reply = queued_replies_.emplace_back(Reply{.payload = std::move(payload)});
   for (const iovec& part : parts) {
     reply.head.append(static_cast<const char*>(part.iov_base), part.iov_len);
   }
-  if (reply.payload.size() >= kLargePayloadBytes) {
-    threads_.submit([descriptor = descriptor_, reply = std::move(reply)] {
+  if (may_block || reply.payload.size() >= kLargePayloadBytes) {
+    BlockingPool& threads = may_block ? blocked_reply_threads_ : threads_;
+    threads.submit([descriptor = descriptor_, reply = std::move(reply)] {
       write_replies(descriptor, {&reply, 1});
     });
     return queued_replies_.pop_back();

@@ -23,8 +23,9 @@ class ReplyWriter {
   ReplyWriter(const ReplyWriter&) = delete;
   ~ReplyWriter() { dispatch_replies(); }
 
-  // The reply is a copy of `parts`, followed by `payload`.
-  void add_reply(std::span<const iovec> parts, Buffer payload = {});
+  // The reply is a copy of `parts`, followed by `payload`. With `may_block`, its write may wait for
+  // any reply without it.
+  void add_reply(std::span<const iovec> parts, Buffer payload = {}, bool may_block = false);
 
  private:
   struct Reply {
@@ -39,6 +40,7 @@ class ReplyWriter {
   const int descriptor_;
   std::vector<Reply> queued_replies_;
   Callback dispatch_callback_{[this] { dispatch_replies(); }};
+  BlockingPool blocked_reply_threads_;
   BlockingPool threads_;
 };
 

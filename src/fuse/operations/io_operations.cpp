@@ -83,6 +83,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
                                data};
     QFS_CO_RETURN_IF_ERROR(co_await buffer_writer->copy_data(context.caller_inspector, read));
   }
+  if (!page_read) request.prepare_read_reply();
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }

@@ -12,15 +12,25 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import FORK_CONTEXT, join_processes, open_descriptor, pause_mount, start_process
+from mount_support import (
+    FORK_CONTEXT, add_mount, join_processes, open_descriptor, pause_mount, start_process,
+)
 from mount_variants import repeat_with_scheduling_delays
 from test_mappings_beside_calls import clear_range, map_again
 from test_page_writes import map_file, pytestmark  # noqa: F401
+
+MNT_FORCE = 1
 
 
 def wait_for_request(process):
     wait_until(lambda: Path(f"/proc/{process.pid}/wchan").read_text().startswith(
         ("request_wait", "fuse_", "__fuse_")), description="a FUSE request")
+
+
+def map_without_fstat(descriptor):
+    """mmap.mmap() calls fstat, which would wait for a paused mount."""
+    ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, descriptor,
+                           ctypes.c_long(0))
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_mmap drops pinned pages")
@@ -36,6 +46,44 @@ def test_read_from_another_mount_into_a_mapping_is_stored(shared_cluster, shared
             map_again(target)
         join_processes(reader)
         mapping.flush()
+    assert target_path.read_bytes() in (b"old", b"new")
+    check_known_issue(target_path.read_bytes() == b"new", "the data of the read is lost")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="fuse_file_mmap drops pinned pages")
+def test_asynchronous_read_into_a_mapping_is_stored(shared_cluster, shared_directories):
+    """The read and the mmap must return, although the completion of the read locks the page."""
+    def read_into_mapping():
+        buffer = (ctypes.c_char * 3).from_buffer(mapping)
+        buffer.raw = b"old"
+        barrier.wait(60)
+        barrier.wait(60)
+        with system_calls.start_aio(system_calls.IOCB_CMD_PREAD, source,
+                                    [(buffer, 0, 0)]) as results:
+            barrier.wait(60)
+        assert results == [3]
+
+    barrier = FORK_CONTEXT.Barrier(2)
+    (shared_directories[0] / "source").write_bytes(b"new")
+    (target_path := shared_directories[0] / "target").write_bytes(b"old")
+    with add_mount(shared_cluster) as (mount_point, pid):
+        directory = mount_point / shared_directories[0].name
+        with map_file(directory / "target") as (target, mapping), \
+                open_descriptor(directory / "source", os.O_RDONLY) as source:
+            reader = start_process(read_into_mapping)
+            barrier.wait(60)
+            with pause_mount(pid):
+                barrier.wait(60)
+                barrier.wait(60)
+                mapper = start_process(map_without_fstat, target)
+                wait_until(lambda: any(name in Path(f"/proc/{mapper.pid}/wchan").read_text()
+                                       for name in ("folio", "writeback")))
+            reader.join(30)
+            if reader.is_alive():
+                ctypes.CDLL(None).umount2(bytes(mount_point), MNT_FORCE)
+                pytest.fail("the mount is deadlocked")
+            join_processes(reader, mapper)
+            mapping.flush()
     assert target_path.read_bytes() in (b"old", b"new")
     check_known_issue(target_path.read_bytes() == b"new", "the data of the read is lost")
 
@@ -83,9 +131,7 @@ def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
         writer = threading.Thread(target=os.pwrite, args=(descriptor, mmap.mmap(-1, 1), 0))
         writer.start()
         wait_for_page_lock(writer.native_id)
-        # mmap.mmap() would call fstat, which waits for the paused mount.
-        ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED,
-                               descriptor, ctypes.c_long(0))
+        map_without_fstat(descriptor)
 
     path.write_bytes(b".")
     with open_descriptor(path, os.O_RDWR) as descriptor, \
