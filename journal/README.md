@@ -323,6 +323,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A replica copy restarts, and one query can stall a partition](bugs/unbounded-replica-work.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
+- [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)

@@ -10,7 +10,12 @@ Task<Result<FileAttributes>> run_truncation(MountContext& context, MountNode& no
   if (rest.get_length() == 0) co_return co_await truncation;
   PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kLocalChange, rest);
   co_await change.wait_for_predecessors();
-  if (!node.mapping.shared_pages.has_only_checksum(size)) co_return co_await truncation;
+  if (!node.mapping.shared_pages.has_only_checksum(size)) {
+    const SharedPages::CopyPin pin(node.mapping.shared_pages, rest);
+    QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await truncation);
+    node.mapping.shared_pages.record_truncation(size);
+    co_return attributes;
+  }
   const Result<Buffer> page =
       co_await context.client.read_file(node.handle, rest.begin, getpagesize());
   if (!page && is_transient_error(page.error())) co_return Failure(page.error());

@@ -53,6 +53,7 @@ PageWriter::PageWriter(Client& client, const MountOptions& options)
 
 Task<Result<void>> PageWriter::write_pages(Target target, uint64_t offset, Buffer data) {
   constexpr size_t kPartLength = WriteSizer::kMinPartLength;
+  const SharedPages::CopyPin pin(target.pages, {offset, offset + data.size()});
   Request request{target, offset, data, client_.get_runtime().get_time()};
   for (const Range range : target.pages.list_ranges_to_write(offset, data.get_view())) {
     const size_t part_count = (range.get_length() + kPartLength - 1) / kPartLength;

@@ -58,7 +58,11 @@ void SharedPages::record_lock(const FileLock& lock) {
     boundaries_.insert({lock.begin, lock.end});
   }
   std::erase_if(copies_, [&](const auto& copy) {
-    return !is_divided(boundaries_, copy.first) && !is_partial(copy.second);
+    const auto has_page = [&](Range range) {
+      return range.begin <= copy.first && copy.first < range.end;
+    };
+    return !is_divided(boundaries_, copy.first) && !is_partial(copy.second) &&
+           std::ranges::none_of(pinned_ranges_, has_page);
   });
 }
 
@@ -72,6 +76,14 @@ void SharedPages::record_contents(uint64_t offset, uint64_t length, std::string_
       copies_.erase(offset + position);
     }
   }
+}
+
+void SharedPages::record_truncation(uint64_t size) {
+  const auto found = copies_.find(get_page_begin(size));
+  if (found == copies_.end()) return;
+  auto& [page_begin, copy] = *found;
+  copy.resize(std::min(copy.size(), size - page_begin));
+  checksums_[page_begin] = compute_checksum(copy);
 }
 
 void SharedPages::clear_contents() {
@@ -123,9 +135,6 @@ void SharedPages::record_page_write(uint64_t offset, std::string_view data) {
       checksums_[page_begin] = compute_checksum(copy.replace(position, piece.size(), piece));
     } else if (position == 0) {
       record_contents(page_begin, piece.size(), piece);
-    } else {
-      // An unlock has removed the copy during the write.
-      checksums_.erase(page_begin);
     }
     offset += piece.size();
     data.remove_prefix(piece.size());

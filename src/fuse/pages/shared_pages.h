@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <list>
 #include <map>
 #include <set>
 #include <string_view>
@@ -23,11 +24,27 @@ uint64_t get_page_begin(uint64_t offset);
 // divided at those boundaries, and a piece that the kernel has not changed is not written.
 class SharedPages {
  public:
+  // Retains the copies of the pages in `range` after an unlock. A truncation, or the write of a
+  // piece, needs the copy to compute the page's new checksum.
+  class CopyPin {
+   public:
+    CopyPin(SharedPages& pages, Range range)
+        : ranges_(pages.pinned_ranges_), position_(ranges_.insert(ranges_.end(), range)) {}
+    CopyPin(const CopyPin&) = delete;
+    ~CopyPin() { ranges_.erase(position_); }
+
+   private:
+    std::list<Range>& ranges_;
+    const std::list<Range>::iterator position_;
+  };
+
   // Call it after a lock was granted or released.
   void record_lock(const FileLock& lock);
   // The kernel's pages in the `length` bytes at the page boundary `offset` now hold `data`,
   // followed by zeros.
   void record_contents(uint64_t offset, uint64_t length, std::string_view data);
+  // Shortens the copy, if any, of the page in which the file now ends.
+  void record_truncation(uint64_t size);
   void clear_contents();
 
   // Returns the ranges of the file that a page write of `data` at `offset` must store.
@@ -35,7 +52,7 @@ class SharedPages {
   // Returns whether nobody else has changed `range`, which is within one page. `stored_page` is
   // that page in the cluster, and is short at the end of the file.
   bool is_unchanged(Range range, std::string_view stored_page) const;
-  // Records the commit of a part of list_ranges_to_write().
+  // Records the commit of a part of list_ranges_to_write(), under a CopyPin.
   void record_page_write(uint64_t offset, std::string_view data);
   // Returns whether the page at `offset` has a checksum, but no copy.
   bool has_only_checksum(uint64_t offset) const;
@@ -47,6 +64,7 @@ class SharedPages {
   // Both are keyed by the offset of the page. A short copy is followed by zeros.
   std::map<uint64_t, std::string> copies_;
   absl::btree_map<uint64_t, size_t> checksums_;
+  std::list<Range> pinned_ranges_;
 };
 
 }  // namespace quorumfs

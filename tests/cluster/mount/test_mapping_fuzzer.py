@@ -135,6 +135,12 @@ def test_random_operations_keep_the_records_of_a_mapped_file(shared_directories,
     fuzz_file(paths, 1, seed, OPERATION_NAMES, 100)
 
 
+@pytest.mark.parametrize("seed, operation", enumerate(["start_writeback", "truncate_and_extend"]))
+def test_unlocks_during_page_writes_cause_no_conflict(shared_directories, seed, operation):
+    paths = [directory / "file" for directory in shared_directories]
+    fuzz_file(paths, 1, seed, ("store_bytes", "store_bytes", operation, "toggle_lock"), 400)
+
+
 @pytest.mark.parametrize("seed", range(2))
 def test_random_operations_on_locked_records_of_two_mounts_never_conflict(shared_directories, seed):
     # Closing a mapping closes a descriptor, which releases the lock.

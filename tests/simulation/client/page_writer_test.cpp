@@ -87,6 +87,26 @@ TEST_F(PageWriterTest, ChangeBetweenTheComparisonAndTheCommitIsKept) {
   EXPECT_TRUE(read_text(*second).starts_with(std::string_view("p\0p", 3)));
 }
 
+TEST_F(PageWriterTest, UnlockDuringThePageWriteOfItsRangeCausesNoConflict) {
+  std::string page(getpagesize(), '\0');
+  char value = 'a';
+  for (const Range range : {Range{0, 100}, Range{100, 200}}) {
+    const auto store_to_range = [&] {
+      return page.replace(range.begin, range.get_length(), range.get_length(), value++);
+    };
+    FileLock lock{.owner = 1};
+    lock.type = LockType::kExclusive;
+    lock.begin = range.begin;
+    lock.end = range.end;
+    pages.record_lock(lock);
+    pages.record_contents(0, page.size(), page);
+    EXPECT_TRUE(
+        is_ok(write_page_beside(store_to_range(), 1us, [&] { pages.record_lock({.owner = 1}); })));
+    EXPECT_TRUE(is_ok(write_page_beside(store_to_range(), 0s, [] {})));
+    EXPECT_TRUE(read_text(*second).starts_with(page));
+  }
+}
+
 TEST_F(PageWriterTest, LongOutageFailsAllQueuedWritesAfterOneRetryTimeout) {
   set_three_storage_nodes_paused(true);
   EXPECT_EQ(write_pages(64, 1 << 20), 64);
