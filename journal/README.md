@@ -11,6 +11,7 @@ The options for a design, their measurements, and the choice.
 - [Backfill: how debt is found, ordered and moved](decisions/backfill-scheduling.md)
 - [The priority of background work](decisions/background-priority.md)
 - [The block cache follows the live data](decisions/block-cache.md)
+- [One session per client and partition](decisions/client-sessions.md)
 - [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
 - [Compaction: when to rewrite, and in what units](decisions/compaction-policy.md)
 - [Connection setup: DNS, handshake floods and TCP timeouts](decisions/connection-setup.md)

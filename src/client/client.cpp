@@ -31,9 +31,9 @@ Client::Components::Components(Runtime& runtime, Network& network,
       segment_directory(runtime, group_client, cluster_view),
       data_path(runtime, rpc_client, cluster_view, segment_directory, options.data_path),
       session(runtime, group_client, cluster_view, options.waits_for_settlement),
-      cache(rpc_client, group_client, cluster_view, session, options),
-      lock_manager(runtime, session, options),
-      claim_reporter(runtime, session),
+      cache(rpc_client, session_set, cluster_view, session, options),
+      lock_manager(runtime, session, session_set, options),
+      claim_reporter(runtime, session, session_set),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       writer(runtime, session, data_path, lock_manager, options),
       reader(runtime, session, data_path, options) {}
@@ -77,7 +77,8 @@ FileClaim Client::claim_file(FileHandle handle) {
 }
 
 Task<bool> Client::shut_down(Deadline deadline) {
-  co_await components_->cache.release_leases(deadline);
+  components_->cache.release_leases();
+  co_await components_->session_set.shut_down(deadline);
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
   const bool is_delivered = co_await wait_for_late_shards(deadline);
   co_await components_->activity_reporter.flush_report();
@@ -118,6 +119,7 @@ Deadline Client::get_operation_deadline() const { return components_->get_operat
 GroupClient& Client::get_group_client() { return components_->group_client; }
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }
 MetadataSession& Client::get_metadata_session() { return components_->session; }
+SessionSet& Client::get_session_set() { return components_->session_set; }
 Runtime& Client::get_runtime() { return components_->runtime; }
 ClusterView& Client::get_cluster_view() { return components_->cluster_view; }
 RpcClient& Client::get_rpc_client() { return components_->rpc_client; }

@@ -23,6 +23,7 @@ class MutationRequest;
 class GroupClient;
 class LockManager;
 class MetadataSession;
+class SessionSet;
 struct FileExtent;
 
 struct WriteOptions {
@@ -137,6 +138,7 @@ class Client {
   // For the operations in subdirectories of client/. Returns the attributes of the response.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
   Deadline get_operation_deadline() const;
+  SessionSet& get_session_set();
 
   // A few seconds old, or the last known value while the controller does not answer.
   // It reflects the limits of the volume of `inode_id`.

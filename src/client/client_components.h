@@ -2,7 +2,6 @@
 #pragma once
 
 #include "client/activity_reporter.h"
-#include "client/claim_reporter.h"
 #include "client/client.h"
 #include "client/data/remote_segment_directory.h"
 #include "client/file_reader.h"
@@ -11,6 +10,7 @@
 #include "client/metadata_cache.h"
 #include "client/metadata_session.h"
 #include "client/volumes/volume_status_cache.h"
+#include "client/sessions/claim_reporter.h"
 #include "cluster/map_subscriber.h"
 
 namespace quorumfs {
@@ -38,6 +38,7 @@ struct Client::Components {
   RemoteSegmentDirectory segment_directory;
   DataPath data_path;
   MetadataSession session;
+  SessionSet session_set{rpc_client, cluster_view, session};
   MetadataCache cache;
   LockManager lock_manager;
   ClaimReporter claim_reporter;

@@ -5,12 +5,11 @@
 #include <algorithm>
 
 #include "client/overload_retry.h"
+#include "client/sessions/session_set.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kRenewalTimeout = 1s;
-constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxShortVerificationLength = 64;
 
 proto::FileLock to_lock_message(const FileLock& lock, uint64_t client_id) {
@@ -68,8 +67,13 @@ bool remove_range(std::map<std::pair<uint64_t, bool>, RangeSet>& owner_ranges,
 
 }  // namespace
 
-LockManager::LockManager(Runtime& runtime, MetadataSession& session, const ClientOptions& options)
-    : runtime_(runtime), session_(session), options_(options), scope_(runtime) {}
+LockManager::LockManager(Runtime& runtime, MetadataSession& session, SessionSet& session_set,
+                         const ClientOptions& options)
+    : runtime_(runtime),
+      session_(session),
+      session_set_(session_set),
+      options_(options),
+      scope_(runtime) {}
 
 Task<Result<void>> LockManager::set_lock(InodeId inode_id, FileLock lock) {
   if (lock.begin >= lock.end) {
@@ -220,10 +224,9 @@ std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_
 
 LockManager::InodeLocks& LockManager::begin_request(InodeId inode_id) {
   std::shared_ptr<InodeLocks>& locks = inodes_[inode_id];
-  if (!locks) locks = std::make_shared<InodeLocks>();
+  if (!locks)
+    locks = std::make_shared<InodeLocks>(session_set_.keep_locks(get_inode_partition(inode_id)));
   ++locks->request_count;
-  const PartitionId partition_id = get_inode_partition(inode_id);
-  if (renewed_partition_ids_.insert(partition_id).second) scope_.spawn(renew_locks(partition_id));
   return *locks;
 }
 
@@ -322,29 +325,6 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
       found->second.exclusive_ranges.remove(Range{lock.begin, lock.end});
     }
   }
-}
-
-bool LockManager::has_locks_in_partition(PartitionId partition_id) const {
-  return std::ranges::any_of(
-      inodes_, [&](const auto& inode) { return get_inode_partition(inode.first) == partition_id; });
-}
-
-Task<void> LockManager::renew_locks(PartitionId partition_id) {
-  proto::RenewLocksRequest request;
-  request.set_client_id(session_.get_client_id());
-  while (has_locks_in_partition(partition_id)) {
-    const TimePoint send_time = runtime_.get_time();
-    const Result<proto::RenewLocksResponse> response = co_await session_.send_renewal(
-        partition_id, kRenewLocks, request, send_time + kRenewalTimeout);
-    if (!response) {
-      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
-      continue;
-    }
-    const Duration timeout = std::chrono::milliseconds(response->timeout_ms());
-    co_await runtime_.sleep_until(send_time +
-                                  std::max(timeout / kLockRenewalsPerTimeout, kRetryDelay));
-  }
-  renewed_partition_ids_.erase(partition_id);
 }
 
 }  // namespace quorumfs

@@ -13,6 +13,8 @@
 
 namespace quorumfs {
 
+class SessionSet;
+
 // The exclusive locks of one process session on an inode.
 struct LockHolders {
   // Values of FileLock::process_id.
@@ -21,12 +23,13 @@ struct LockHolders {
   TimePoint request_time = TimePoint::max();
 };
 
-// A client's advisory locks. It renews them in the background; a partition releases the locks of
+// A client's advisory locks. Its sessions renew them; a partition releases the locks of
 // a client that stops renewing. If that happens to a live client, the partition refuses its changes
 // of the file until each affected owner has unlocked, because another client may hold the lock.
 class LockManager {
  public:
-  LockManager(Runtime& runtime, MetadataSession& session, const ClientOptions& options);
+  LockManager(Runtime& runtime, MetadataSession& session, SessionSet& session_set,
+              const ClientOptions& options);
 
   // Acquires, converts or releases a lock, without waiting for a conflicting one. A release that
   // fails with kOutcomeUnknown is completed in the background. Requests on one inode are queued,
@@ -81,6 +84,8 @@ class LockManager {
     bool operator==(const RequiredLock&) const = default;
   };
   struct InodeLocks {
+    // From SessionSet::keep_locks().
+    std::shared_ptr<void> renewal;
     // What the callers were told that they hold.
     OwnerRanges granted_ranges;
     // Has the keys of `granted_ranges`.
@@ -117,17 +122,15 @@ class LockManager {
                                                          proto::MutationRequest request,
                                                          Deadline deadline,
                                                          GroupCallOptions options);
-  bool has_locks_in_partition(PartitionId partition_id) const;
-  Task<void> renew_locks(PartitionId partition_id);
 
   Runtime& runtime_;
   MetadataSession& session_;
+  SessionSet& session_set_;
   const ClientOptions& options_;
   std::map<InodeId, std::shared_ptr<InodeLocks>> inodes_;
   uint64_t grant_event_count_ = 0;
   // Held by a verification of many locks, whose success shortens the lists of the others.
   Semaphore long_verification_mutex_{1};
-  std::set<PartitionId> renewed_partition_ids_;
   TaskScope scope_;
 };
 

@@ -9,13 +9,13 @@ constexpr size_t kMaxCacheBytes = 32 << 20;
 
 }  // namespace
 
-MetadataCache::MetadataCache(RpcClient& rpc_client, GroupClient& group_client,
+MetadataCache::MetadataCache(RpcClient& rpc_client, SessionSet& session_set,
                              const ClusterView& cluster_view, MetadataSession& session,
                              const ClientOptions& options)
     : runtime_(rpc_client.get_runtime()),
       session_(session),
       options_(options),
-      leases_(rpc_client, group_client, cluster_view, session.get_client_id(),
+      leases_(rpc_client, session_set, cluster_view, session.get_client_id(),
               std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
 
 MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,

@@ -5,7 +5,7 @@
 #include "client/client_options.h"
 #include "client/file_types.h"
 #include "client/metadata_session.h"
-#include "client/read_lease_set.h"
+#include "client/sessions/read_lease_set.h"
 
 namespace quorumfs {
 
@@ -13,7 +13,7 @@ namespace quorumfs {
 // every change, also before one by this client. It returns values only while their leases last.
 class MetadataCache {
  public:
-  MetadataCache(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& cluster_view,
+  MetadataCache(RpcClient& rpc_client, SessionSet& session_set, const ClusterView& cluster_view,
                 MetadataSession& session, const ClientOptions& options);
 
   // Like MetadataSession::send_query(). It renews the partition's leases, and caches the response
@@ -53,8 +53,8 @@ class MetadataCache {
   void set_modification_time(InodeId directory_id, int64_t time_ns);
   void erase_directory_attributes(InodeId directory_id);
 
-  // Ends all present and future leases. Returns false if `deadline` passed first.
-  Task<bool> release_leases(Deadline deadline) { return leases_.release_leases(deadline); }
+  // Ends all present and future leases.
+  void release_leases() { leases_.release_leases(); }
 
  private:
   using EntryKey = std::pair<InodeId, std::string>;

@@ -9,9 +9,9 @@
 #include "metadata/queue_timeouts.h"
 #include "metadata/volumes/volume_service.h"
 #include "protocol/metadata_methods.h"
-#include "protocol/read_lease_methods.h"
 #include "protocol/repair_methods.h"
 #include "protocol/routing/routing_header.h"
+#include "protocol/session_methods.h"
 #include "protocol/transaction_methods.h"
 #include "protocol/write_deadline.h"
 
@@ -141,44 +141,47 @@ Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(Replica& replica,
 }
 
 // It needs no read barrier, because the table notifies every command that is applied later.
-Task<Result<proto::UpdateWatchesResponse>> handle_update_watches(
-    Replica& replica, PartitionService& partition, proto::UpdateWatchesRequest request,
+Task<Result<proto::UpdateSessionResponse>> handle_update_session(
+    Replica& replica, PartitionService& partition, proto::UpdateSessionRequest request,
     RequestContext request_context) {
+  if (request.client_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "client_id is 0");
   QFS_CO_RETURN_IF_ERROR(
       validate_list_length("added_files", request.added_files_size(), kMaxPageLength));
   for (const proto::WatchedFile& file : request.added_files()) {
+    if (file.inode_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "inode_id is 0");
     QFS_CO_RETURN_IF_ERROR(validate_partition(file.inode_id(), replica.get_group_id()));
   }
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header,
                           decode_routing_header(request_context.payload));
-  if (request.awaits_notification() && partition.find_leader() != nullptr) {
-    co_await partition.find_leader()->get_file_watch_table().wait_for_notification(
-        request.client_id(), partition.get_runtime().get_time() + kWatchPollDuration);
+  if (request.awaits_status() && partition.find_leader() != nullptr) {
+    if (const auto session =
+            partition.find_leader()->get_sessions().find_session(request.client_id())) {
+      co_await session->wait_for_unreported_status(partition.get_runtime().get_time() +
+                                                   kSessionPollDuration);
+    }
   }
+  proto::UpdateSessionResponse response;
   while (PartitionLeader* leader = partition.find_leader()) {
     FileWatchTable& table = leader->get_file_watch_table();
-    const auto batch = table.get_recorder().find_pending_batch(request.awaited_record_sequence());
-    if (!batch)
-      co_return table.update_watches(request,
-                                     header.is_relayed ? 0 : request_context.connection_id);
-    if (!co_await batch->wait(request_context.deadline)) {
+    if (const auto batch =
+            table.get_recorder().find_pending_batch(request.awaited_record_sequence())) {
+      if (co_await batch->wait(request_context.deadline)) continue;
       co_return make_error(ErrorCode::kUnavailable, "awaited_record_sequence={} is not committed",
                            request.awaited_record_sequence());
     }
+    ClientSession& session = leader->get_sessions().update_session(
+        request, header.is_relayed ? 0 : request_context.connection_id);
+    table.update_watches(request, session, response);
+    *response.mutable_status() = session.report_status();
+    response.set_lock_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
+    response.set_is_relayed(header.is_relayed);
+    co_return response;
   }
   // The partition is read-only, and its first term will wait for all mounts.
   if (!are_records_complete(partition.get_tables(), replica.get_status().lineage())) {
-    co_return proto::UpdateWatchesResponse();
+    co_return response;
   }
   co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
-}
-
-Task<Result<proto::Empty>> handle_release_read_leases(Replica&, PartitionService& partition,
-                                                      proto::ReadLeaseRequest request,
-                                                      RequestContext) {
-  PartitionLeader* leader = partition.find_leader();
-  if (leader != nullptr) leader->get_read_lease_grantor().record_release(request);
-  co_return proto::Empty();
 }
 
 Task<Result<proto::Empty>> handle_clear_hints(Replica& replica, Partition& partition,
@@ -236,8 +239,15 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_read_handler<PartitionService>(kGetBranchWatermark,
                                                      &handle_get_branch_watermark);
   group_host.register_handler<PartitionService>(kUpdateClaims, &handle_update_claims);
-  group_host.register_handler<PartitionService>(kUpdateWatches, &handle_update_watches);
-  group_host.register_handler<PartitionService>(kReleaseReadLeases, &handle_release_read_leases);
+  group_host.register_handler<PartitionService>(kUpdateSession, &handle_update_session);
+  group_host.get_rpc_server().register_handler(
+      kRenewSessions,
+      [this](auto request, RequestContext) -> Task<Result<proto::RenewSessionsResponse>> {
+        QFS_CO_RETURN_IF_ERROR(
+            validate_list_length("sessions", request.sessions_size(), kMaxPartitionCount));
+        co_return context_->session_registry->renew_sessions(request,
+                                                             Runtime::get_current().get_time());
+      });
   group_host.register_handler<PartitionService>(kClearHints, &handle_clear_hints);
 }
 

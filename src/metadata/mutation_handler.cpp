@@ -117,7 +117,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
   }
   if (request.has_set_file_lock()) {
     PartitionLeader* leader = partition_.find_leader();
-    if (leader != nullptr) leader->renew_file_locks(request.session().client_id());
+    if (leader != nullptr) leader->get_sessions().renew_session(request.session().client_id());
   }
 
   if (request.has_commit_write()) removal_throttle_.record_commit();

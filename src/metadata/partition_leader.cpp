@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kExpiryInterval = 1s;
 constexpr Duration kProposalTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
+// An idle client keeps its expired leases for this long, so that one request renews them all.
+constexpr Duration kIdleSessionRetention = 5min;
+static_assert(kIdleSessionRetention > kClaimTimeout);
 constexpr size_t kDeletionBatchLength = 128;
 
 }  // namespace
@@ -30,8 +33,9 @@ PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_ser
       spill_policy_(runtime_, partition, context_.group_client, context_.cluster_view,
                     context_.options.spill_commit_rate),
       transaction_driver_(partition),
-      file_watch_table_(replica_, partition, rpc_server, context_.options.watch_timeout),
-      read_lease_grantor_(replica_, partition, rpc_server, context_.options.directory_lease) {}
+      sessions_(runtime_, rpc_server, *context_.session_registry, partition_id_),
+      file_watch_table_(replica_, partition, sessions_, context_.options.watch_timeout),
+      read_lease_grantor_(replica_, partition, sessions_, context_.options.directory_lease) {}
 
 Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   TaskScope tasks(runtime_);
@@ -47,11 +51,16 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   const Duration lock_timeout = context_.options.lock_timeout;
   tasks.spawn(expire_holders(
       "file locks", [this]() -> auto& { return partition_.get_tables().file_locks.get_holders(); },
-      lock_renewal_times_, lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
+      &ClientSessionTable::get_renewal_time, lock_renewal_times_,
+      lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
       &proto::PartitionCommand::set_release_locks_client_id));
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
-      claim_renewal_times_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
+      &ClientSessionTable::get_claim_renewal_time, claim_renewal_times_, kClaimTimeout,
+      &proto::PartitionCommand::set_release_claims_holder_id));
+  tasks.spawn(sessions_.expire_sessions(
+      std::bind_front(&FileWatchTable::reset_registration, &file_watch_table_),
+      kIdleSessionRetention + std::max(2 * lock_timeout, context_.options.directory_lease)));
   tasks.spawn(file_watch_table_.run_background_work());
   tasks.spawn(read_lease_grantor_.run_background_work());
   tasks.spawn(migrate_write_leases(partition_, rpc_client));
@@ -85,7 +94,8 @@ Task<void> PartitionLeader::collect_garbage() {
 // A holder that this leader has not heard from yet gets the whole timeout.
 template <typename GetHolders>
 Task<void> PartitionLeader::expire_holders(
-    std::string_view resource_name, GetHolders get_holders, RenewalTimes& renewal_times,
+    std::string_view resource_name, GetHolders get_holders,
+    TimePoint (ClientSessionTable::*get_renewal_time)(uint64_t) const, RenewalTimes& renewal_times,
     Duration timeout, void (proto::PartitionCommand::*set_release_command)(uint64_t)) {
   while (true) {
     const TimePoint sleep_start_time = runtime_.get_time();
@@ -97,7 +107,8 @@ Task<void> PartitionLeader::expire_holders(
                   [&](const auto& entry) { return !get_holders().contains(entry.first); });
     const auto is_expired = [&](uint64_t holder_id) {
       return get_holders().contains(holder_id) &&
-             now - renewal_times.try_emplace(holder_id, now).first->second > timeout;
+             now - renewal_times.try_emplace(holder_id, now).first->second > timeout &&
+             now - (sessions_.*get_renewal_time)(holder_id) > timeout;
     };
     std::vector<uint64_t> expired_ids;
     for (const auto& [holder_id, holder] : get_holders()) {

@@ -27,15 +27,12 @@ class PartitionLeader {
   SpillPolicy& get_spill_policy() { return spill_policy_; }
   FileWatchTable& get_file_watch_table() { return file_watch_table_; }
   ReadLeaseGrantor& get_read_lease_grantor() { return read_lease_grantor_; }
-  // Postpones the release of the client's locks.
-  void renew_file_locks(uint64_t client_id) {
-    lock_renewal_times_[client_id] = runtime_.get_time();
-  }
+  ClientSessionTable& get_sessions() { return sessions_; }
   // Returns whether a release of the holder's locks or claims has been proposed and not applied.
   bool is_releasing_holder(uint64_t holder_id) const {
     return releasing_holder_ids_.contains(holder_id);
   }
-  // Postpones the release of the holder's claims.
+  // Postpones the release of the holder's claims, whose session may not name it yet.
   void renew_claims(uint64_t holder_id) { claim_renewal_times_[holder_id] = runtime_.get_time(); }
 
  private:
@@ -46,6 +43,7 @@ class PartitionLeader {
   // command that `set_release_command` selects.
   template <typename GetHolders>
   Task<void> expire_holders(std::string_view resource_name, GetHolders get_holders,
+                            TimePoint (ClientSessionTable::*get_renewal_time)(uint64_t) const,
                             RenewalTimes& renewal_times, Duration timeout,
                             void (proto::PartitionCommand::*set_release_command)(uint64_t));
   Task<void> delete_unclaimed_files();
@@ -64,6 +62,7 @@ class PartitionLeader {
       partition_id_ == kCatalogPartitionId ? std::make_unique<UsageAggregator>(partition_)
                                            : nullptr;
   TransactionDriver transaction_driver_;
+  ClientSessionTable sessions_;
   FileWatchTable file_watch_table_;
   ReadLeaseGrantor read_lease_grantor_;
   RenewalTimes lock_renewal_times_;

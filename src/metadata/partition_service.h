@@ -4,6 +4,7 @@
 #include "metadata/mutation_handler.h"
 #include "metadata/options.h"
 #include "metadata/sessions/file_change.h"
+#include "metadata/sessions/session_registry.h"
 #include "metadata/state/partition.h"
 #include "protocol/routing/group_client.h"
 #include "replication/replica.h"
@@ -17,6 +18,7 @@ struct ServiceContext {
   GroupClient& group_client;
   ClusterView& cluster_view;
   MetadataOptions options;
+  std::unique_ptr<SessionRegistry> session_registry = std::make_unique<SessionRegistry>();
 };
 
 // A Partition with all the unreplicated state by which this node serves it. Only the strand of its

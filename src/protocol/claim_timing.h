@@ -13,8 +13,7 @@ inline constexpr Duration kClaimReconnectionMargin = 3s;
 // How long a deleted file waits for a first claim: two intervals, and an outage of 3 s.
 inline constexpr Duration kUnclaimedFileRetention =
     2 * kClaimInterval + 3s + kClaimReconnectionMargin;
-inline constexpr Duration kClaimRenewalInterval = 30s;
 // A leader releases the claims of a client that it has not heard from for this long.
-inline constexpr Duration kClaimTimeout = 3 * kClaimRenewalInterval + kClaimReconnectionMargin;
+inline constexpr Duration kClaimTimeout = 90s + kClaimReconnectionMargin;
 
 }  // namespace quorumfs

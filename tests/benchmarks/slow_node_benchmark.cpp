@@ -6,7 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
-#include "client/file_watcher.h"
+#include "client/sessions/file_watcher.h"
 #include "common/log.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"

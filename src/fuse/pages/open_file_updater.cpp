@@ -1,7 +1,7 @@
 #include "fuse/pages/open_file_updater.h"
 
 #include "client/attribute_conversion.h"
-#include "client/file_watcher.h"
+#include "client/sessions/file_watcher.h"
 #include "fuse/nodes/attribute_replies.h"
 
 namespace quorumfs {

@@ -129,7 +129,7 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(Replica& replica,
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   PartitionLeader* leader = partition.find_leader();
   if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
-  leader->renew_file_locks(request.client_id());
+  leader->get_sessions().renew_session(request.client_id());
   if (leader->is_releasing_holder(request.client_id())) {
     co_return make_error(ErrorCode::kUnavailable, "the locks of client_id={:x} are expiring",
                          request.client_id());

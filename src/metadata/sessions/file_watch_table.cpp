@@ -7,7 +7,6 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxWatchCount = 1 << 22;
-constexpr Duration kSessionTimeout = 3 * kWatchRenewalInterval;
 // A kernel computes the size after its append from the size before it, which misses the appends of
 // other clients that are committed first. This covers the time for which an append can be buffered.
 constexpr Duration kAppendOverlapPeriod = 15s;
@@ -49,17 +48,17 @@ uint64_t get_begin_offset(const proto::MutationRequest& request, uint64_t size) 
 
 }  // namespace
 
-FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, RpcServer& rpc_server,
+FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, ClientSessionTable& sessions,
                                Duration timeout)
     : runtime_(replica.get_runtime()),
       partition_(partition),
-      partition_id_(partition.get_tables().partition_id),
-      rpc_server_(rpc_server),
+      sessions_(sessions),
       timeout_(timeout),
       timeout_counter_(runtime_.get_metrics().get_counter(
           "metadata_watch_timeouts_total",
           "Times that a mount did not acknowledge the change of an open file in time")),
-      recorder_(replica, partition, std::bind_front(&FileWatchTable::list_watchers, this)),
+      recorder_(replica, partition, sessions,
+                std::bind_front(&FileWatchTable::list_watchers, this)),
       tasks_(runtime_) {
   partition_.set_file_change_handler(std::bind_front(&FileWatchTable::handle_file_change, this));
 }
@@ -67,7 +66,6 @@ FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, RpcServer
 FileWatchTable::~FileWatchTable() {
   partition_.set_file_change_handler(nullptr);
   tasks_.cancel_all();
-  while (!sessions_.empty()) end_session(sessions_.begin()->first);
   for (const auto& [mutation_id, change] : pending_changes_) {
     change->is_interrupted = true;
     change->finished.set();
@@ -81,44 +79,25 @@ Task<void> FileWatchTable::run_background_work() {
   co_await wait_without_pauses(runtime_, timer, [] { return false; }, timeout);
   recorder_.end_registration_period();
   watches_changed_.notify_all();
-  while (true) {
-    co_await runtime_.sleep_for(kWatchRenewalInterval);
-    for (const auto& [client_id, session] : Sessions(sessions_)) {
-      if (runtime_.get_time() - session->renewal_time > kSessionTimeout) end_session(client_id);
-    }
-  }
 }
 
-Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
-    const proto::UpdateWatchesRequest& request, uint64_t connection_id) {
+void FileWatchTable::update_watches(const proto::UpdateSessionRequest& request,
+                                    ClientSession& session,
+                                    proto::UpdateSessionResponse& response) {
   const uint64_t client_id = request.client_id();
-  const auto [position, is_new] = sessions_.try_emplace(client_id);
-  if (is_new) position->second = std::make_shared<Session>(runtime_.get_random() | 1);
-  Session& session = *position->second;
-  session.renewal_time = runtime_.get_time();
-  session.connection_id = std::max(session.connection_id, connection_id);
-  for (const uint64_t change_id : request.acknowledged_change_ids()) {
-    session.unacknowledged_changes.erase(change_id);
+  if (request.sequence() != 0 && request.sequence() < session.update_sequence) return;
+  if (request.ends_watches()) {
+    remove_watches(client_id, session);
+    session.watched_files.clear();
   }
-  session.changed.notify_all();
   for (const proto::WatchedFile& file : request.removed_files()) {
-    session.handles.erase(decode_watched_file(file));
-    remove_watch(decode_watched_file(file), client_id);
+    const FileHandle handle = decode_watched_file(file);
+    if (session.watched_files.erase(handle) > 0) remove_watch(handle, client_id);
   }
-  if (watches_.size() + request.added_files_size() > kMaxWatchCount) {
-    return make_error(ErrorCode::kOverloaded, "partition {} has its limit of {} file watches",
-                      partition_id_, kMaxWatchCount);
-  }
-  proto::UpdateWatchesResponse response;
-  response.set_session_id(session.session_id);
-  response.set_is_relayed(connection_id == 0);
-  for (const auto& [change_id, notification] : session.unacknowledged_changes) {
-    *response.add_notifications() = *notification;
-  }
-  session.has_unreported_change = false;
+  if (watches_.size() + request.added_files_size() > kMaxWatchCount) return;
   for (const proto::WatchedFile& file : request.added_files()) {
     const FileHandle handle = decode_watched_file(file);
-    session.handles.insert(handle);
+    session.watched_files.insert(handle);
     proto::WatchedFileState& state = *response.add_states();
     state = read_file_state(partition_.get_tables(), handle);
     const Watch& watch =
@@ -127,15 +106,20 @@ Result<proto::UpdateWatchesResponse> FileWatchTable::update_watches(
     response.set_record_sequence(
         std::max(response.record_sequence(), recorder_.add_watcher(handle, client_id)));
   }
-  if (!request.added_files().empty()) watches_changed_.notify_all();
-  return response;
+  if (request.has_watch_count() && session.watched_files.size() >= request.watch_count()) {
+    recorder_.finish_registration(client_id);
+  }
+  watches_changed_.notify_all();
 }
 
-Task<void> FileWatchTable::wait_for_notification(uint64_t client_id, Deadline deadline) {
-  const auto found = sessions_.find(client_id);
-  if (found == sessions_.end()) co_return;
-  const std::shared_ptr<Session> session = found->second;
-  co_await session->changed.wait_until([&] { return session->has_unreported_change; }, deadline);
+void FileWatchTable::remove_watches(uint64_t client_id, const ClientSession& session) {
+  for (const FileHandle handle : session.watched_files) remove_watch(handle, client_id);
+  recorder_.remove_client(client_id);
+}
+
+void FileWatchTable::reset_registration(uint64_t client_id) {
+  remove_watches(client_id, *sessions_.find_session(client_id));
+  sessions_.reset_registration(client_id);
 }
 
 WatcherIds FileWatchTable::list_watchers(FileHandle handle) const {
@@ -151,7 +135,7 @@ WatcherIds FileWatchTable::list_watchers(FileHandle handle) const {
 
 void FileWatchTable::remove_watch(FileHandle handle, uint64_t client_id) {
   watches_.erase({handle, client_id});
-  recorder_.remove_watcher(handle, client_id);
+  recorder_.remove_watcher(handle);
   watches_changed_.notify_all();
 }
 
@@ -217,7 +201,6 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
   const MutationId mutation_id{change.client_id, change.sequence};
   if (client_ids.empty()) return finish_change(mutation_id);
   const auto notification = std::make_shared<proto::WatchNotification>();
-  notification->set_partition_id(partition_id_);
   *notification->mutable_changed_file() = encode_watched_file(handle);
   notification->set_change_id(runtime_.get_random());
   notification->set_is_truncation(change.is_truncation);
@@ -230,17 +213,12 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
   }
   Sessions notified_sessions;
   for (const uint64_t client_id : client_ids) {
-    const std::shared_ptr<Session>& session = sessions_.at(client_id);
-    // Without a connection, the response to the client's next request has the notification.
-    rpc_server_.send_notification(session->connection_id, kNotifyWatcher, *notification);
     if (client_id != mutation_id.first) {
       watches_.at({handle, client_id}).append_overlap_end_time =
           runtime_.get_time() + kAppendOverlapPeriod;
     }
-    session->unacknowledged_changes.emplace(notification->change_id(), notification);
-    session->has_unreported_change = true;
-    session->changed.notify_all();
-    notified_sessions.emplace(client_id, session);
+    notified_sessions.emplace_back(client_id, sessions_.find_session(client_id))
+        .second->add_change(notification);
   }
   add_pending_change(mutation_id);
   tasks_.spawn(wait_for_acknowledgements(mutation_id, notification->change_id(),
@@ -251,12 +229,13 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
                                                      Sessions sessions) {
   Duration timeout = timeout_;
   for (const auto& [client_id, session] : sessions) {
-    const auto& changes = session->unacknowledged_changes;
-    const auto is_acknowledged = [&] { return !changes.contains(change_id); };
-    if (co_await wait_without_pauses(runtime_, session->changed, is_acknowledged, timeout))
+    const auto is_acknowledged = [&] { return session->is_change_acknowledged(change_id); };
+    if (co_await wait_without_pauses(runtime_, session->get_progress_queue(), is_acknowledged,
+                                     timeout)) {
       continue;
+    }
     timeout_counter_.Increment();
-    end_session(client_id);
+    reset_registration(client_id);
   }
   finish_change(mutation_id);
 }
@@ -269,18 +248,6 @@ void FileWatchTable::add_pending_change(MutationId mutation_id) {
 
 void FileWatchTable::finish_change(MutationId mutation_id) {
   if (const auto change = pending_changes_.extract(mutation_id)) change.mapped()->finished.set();
-}
-
-void FileWatchTable::end_session(uint64_t client_id) {
-  const std::shared_ptr<Session> session = sessions_.extract(client_id).mapped();
-  for (const FileHandle handle : session->handles) remove_watch(handle, client_id);
-  session->unacknowledged_changes.clear();
-  session->has_unreported_change = true;
-  session->changed.notify_all();
-  if (session->handles.empty()) return;
-  proto::WatchNotification notification;
-  notification.set_partition_id(partition_id_);
-  rpc_server_.send_notification(session->connection_id, kNotifyWatcher, notification);
 }
 
 }  // namespace quorumfs

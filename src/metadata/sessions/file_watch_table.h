@@ -1,15 +1,14 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include <map>
 
 #include "io/runtime/task_scope.h"
+#include "metadata/sessions/client_session_table.h"
 #include "metadata/sessions/file_change.h"
 #include "metadata/sessions/watcher_recorder.h"
-#include "protocol/file_watch_methods.h"
-#include "rpc/rpc_server.h"
+#include "protocol/session_methods.h"
 
 namespace quorumfs {
 
@@ -25,22 +24,21 @@ class FileWatchTable {
     bool is_interrupted = false;
   };
 
-  // A client that has not acknowledged a notification after `timeout` loses its session.
-  FileWatchTable(Replica& replica, Partition& partition, RpcServer& rpc_server, Duration timeout);
+  // A client that has not acknowledged a notification after `timeout` loses its watches.
+  FileWatchTable(Replica& replica, Partition& partition, ClientSessionTable& sessions,
+                 Duration timeout);
   FileWatchTable(const FileWatchTable&) = delete;
   ~FileWatchTable();
 
-  // Records the watchers and ends the sessions that are not renewed, until it is cancelled.
+  // Records the watchers until it is cancelled.
   Task<void> run_background_work();
   const WatcherRecorder& get_recorder() const { return recorder_; }
 
-  // Later notifications go to `connection_id`, which is 0 for a relayed request.
-  // Errors: kOverloaded.
-  Result<proto::UpdateWatchesResponse> update_watches(const proto::UpdateWatchesRequest& request,
-                                                      uint64_t connection_id);
-  // Waits until the client's session has ended, or has a notification that no response has had.
-  // The task may outlive the table.
-  Task<void> wait_for_notification(uint64_t client_id, Deadline deadline);
+  // Adds and removes the watches of `request`, and sets their fields of `response`.
+  void update_watches(const proto::UpdateSessionRequest& request, ClientSession& session,
+                      proto::UpdateSessionResponse& response);
+  // Removes the watches of a silent client, which must have a session.
+  void reset_registration(uint64_t client_id);
   // For a `change` that has been applied, in any term. Notifies the watchers unless that is in
   // progress. Returns null if no watcher is awaited.
   std::shared_ptr<PendingChange> ensure_notification(const FileChange& change);
@@ -49,18 +47,8 @@ class FileWatchTable {
   // The client id and sequence.
   using MutationId = std::pair<uint64_t, uint64_t>;
 
-  struct Session {
-    uint64_t session_id = 0;
-    uint64_t connection_id = 0;
-    TimePoint renewal_time;
-    absl::btree_set<FileHandle> handles;
-    // By change id.
-    std::map<uint64_t, std::shared_ptr<const proto::WatchNotification>> unacknowledged_changes;
-    bool has_unreported_change = false;
-    WaitQueue changed;
-  };
-  // By client id.
-  using Sessions = std::map<uint64_t, std::shared_ptr<Session>>;
+  // With their client ids.
+  using Sessions = std::vector<std::pair<uint64_t, std::shared_ptr<ClientSession>>>;
 
   struct Watch {
     // The file's version at the registration, or after the last change by another client.
@@ -80,16 +68,14 @@ class FileWatchTable {
   void notify_watchers(FileHandle handle, const FileChange& change);
   Task<void> wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
                                        Sessions sessions);
-  void end_session(uint64_t client_id);
+  void remove_watches(uint64_t client_id, const ClientSession& session);
 
   Runtime& runtime_;
   Partition& partition_;
-  const PartitionId partition_id_;
-  RpcServer& rpc_server_;
+  ClientSessionTable& sessions_;
   const Duration timeout_;
   WaitQueue watches_changed_;
   prometheus::Counter& timeout_counter_;
-  Sessions sessions_;
   // By file and client id.
   absl::btree_map<std::pair<FileHandle, uint64_t>, Watch> watches_;
   std::map<MutationId, std::shared_ptr<PendingChange>> pending_changes_;

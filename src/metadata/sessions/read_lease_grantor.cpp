@@ -3,7 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "metadata/proposal.h"
-#include "protocol/read_lease_methods.h"
+#include "protocol/session_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -12,7 +12,7 @@ constexpr size_t kMaxInodeCount = 1 << 16;
 constexpr size_t kMaxLeaseCount = 1 << 22;
 // A client with more unreleased recalls gets no further leases.
 constexpr size_t kMaxUnreleasedCount = 1024;
-// An inode without a grant, or a session without a renewal, is kept for at most this long.
+// An inode without a grant is kept for at most this long.
 constexpr Duration kMaxIdleTime = 5min;
 constexpr Duration kExpiryInterval = 1s;
 // Inodes and leases that are visited per interval.
@@ -29,12 +29,12 @@ uint64_t hash_entry_name(InodeId directory_id, std::string_view name) {
   return absl::HashOf(directory_id, name) | 1;
 }
 
-ReadLeaseGrantor::ReadLeaseGrantor(Replica& replica, Partition& partition, RpcServer& rpc_server,
-                                   Duration directory_lease_duration)
+ReadLeaseGrantor::ReadLeaseGrantor(Replica& replica, Partition& partition,
+                                   ClientSessionTable& sessions, Duration directory_lease_duration)
     : runtime_(replica.get_runtime()),
       replica_(replica),
       partition_(partition),
-      rpc_server_(rpc_server),
+      sessions_(sessions),
       directory_lease_duration_(directory_lease_duration),
       term_(replica.get_term()),
       start_time_(runtime_.get_time()),
@@ -136,20 +136,19 @@ std::optional<proto::ReadLeaseStatus> ReadLeaseGrantor::grant_leases(
     uint64_t connection_id) {
   // The barrier may have been confirmed by a successor.
   if (replica_.get_term() != term_) return std::nullopt;
-  record_release(request);
-  if (!holders_.contains(request.client_id()) &&
+  if (!sessions_.find_session(request.client_id()) &&
       std::ranges::none_of(candidates, std::bind_front(&ReadLeaseGrantor::is_grantable, this))) {
     return std::nullopt;
   }
-  std::shared_ptr<ReadLeaseHolder>& holder = holders_[request.client_id()];
-  if (holder == nullptr) {
-    holder = std::make_shared<ReadLeaseHolder>(runtime_, rpc_server_, replica_.get_group_id());
-  }
-  holder->renew_leases(connection_id);
-  proto::ReadLeaseStatus status = holder->make_status();
+  ClientSession& session = sessions_.renew_session(request.client_id());
+  session.record_release(request);
+  if (session.has_released_all_leases()) return std::nullopt;
+  session.record_connection(connection_id);
+  session.lease_renewal_time = runtime_.get_time();
+  proto::ReadLeaseStatus status = session.make_lease_status();
   status.set_directory_duration_ms(directory_lease_duration_ / 1ms);
   for (const LeaseCandidate& candidate : candidates) {
-    if (!is_grantable(candidate) || holder->get_unreleased_count() > kMaxUnreleasedCount) continue;
+    if (!is_grantable(candidate) || session.get_unreleased_count() > kMaxUnreleasedCount) continue;
     add_lease(candidate, request.client_id());
     status.add_granted_inode_ids(candidate.inode_id);
   }
@@ -167,13 +166,6 @@ void ReadLeaseGrantor::add_lease(const LeaseCandidate& candidate, uint64_t clien
     inode_ids_by_entry_hash_.erase(std::exchange(inode.entry_hash, candidate.entry_hash));
     inode_ids_by_entry_hash_[candidate.entry_hash] = candidate.inode_id;
   }
-}
-
-void ReadLeaseGrantor::record_release(const proto::ReadLeaseRequest& request) {
-  const auto holder = holders_.find(request.client_id());
-  if (holder == holders_.end()) return;
-  holder->second->record_release(request);
-  if (holder->second->has_ended()) holders_.erase(holder);
 }
 
 InodeId ReadLeaseGrantor::find_entry_inode(InodeId directory_id, std::string_view name) const {
@@ -197,17 +189,16 @@ bool ReadLeaseGrantor::recall_leases(InodeId inode_id) {
 
 Task<void> ReadLeaseGrantor::wait_for_holders(InodeId inode_id, Duration lease_duration) {
   struct Recall {
-    std::shared_ptr<ReadLeaseHolder> holder;
+    std::shared_ptr<ClientSession> holder;
     uint64_t recall_count = 0;
     TimePoint expiry_time;
   };
   std::vector<Recall> recalls;
   for (const uint64_t client_id : std::exchange(inodes_.at(inode_id).client_ids, {})) {
     --lease_count_;
-    const auto found = holders_.find(client_id);
-    if (found == holders_.end()) continue;
-    const std::shared_ptr<ReadLeaseHolder>& holder = found->second;
-    const TimePoint expiry_time = holder->get_renewal_time() + lease_duration;
+    const std::shared_ptr<ClientSession> holder = sessions_.find_session(client_id);
+    if (!holder) continue;
+    const TimePoint expiry_time = holder->lease_renewal_time + lease_duration;
     const uint64_t recall_count = holder->add_recall(inode_id, expiry_time);
     if (expiry_time > runtime_.get_time()) recalls.push_back({holder, recall_count, expiry_time});
   }
@@ -259,9 +250,6 @@ Task<void> ReadLeaseGrantor::expire_unused_state() {
     co_await runtime_.sleep_for(kExpiryInterval);
     const TimePoint now = runtime_.get_time();
     absl::erase_if(backoff_end_times_, [&](const auto& entry) { return entry.second <= now; });
-    absl::erase_if(holders_, [&](const auto& entry) {
-      return now - entry.second->get_renewal_time() > kMaxIdleTime + directory_lease_duration_;
-    });
 
     // The idle time shrinks to 0 as the table fills.
     const auto idle_time_limit = kMaxIdleTime * (1 - get_utilization());

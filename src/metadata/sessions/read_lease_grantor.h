@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "io/runtime/task_scope.h"
-#include "metadata/sessions/read_lease_holder.h"
+#include "metadata/sessions/client_session_table.h"
 #include "metadata/state/partition.h"
 #include "replication/replica.h"
 
@@ -24,7 +24,7 @@ uint64_t hash_entry_name(InodeId directory_id, std::string_view name);
 // inodes of the ReadLeaseTable, and removes an inode from the table once its leases have ended.
 class ReadLeaseGrantor {
  public:
-  ReadLeaseGrantor(Replica& replica, Partition& partition, RpcServer& rpc_server,
+  ReadLeaseGrantor(Replica& replica, Partition& partition, ClientSessionTable& sessions,
                    Duration directory_lease_duration);
   ~ReadLeaseGrantor();
 
@@ -46,7 +46,6 @@ class ReadLeaseGrantor {
   std::optional<proto::ReadLeaseStatus> grant_leases(const proto::ReadLeaseRequest& request,
                                                      const std::vector<LeaseCandidate>& candidates,
                                                      uint64_t connection_id);
-  void record_release(const proto::ReadLeaseRequest& request);
 
   // Returns the leased inode that the entry probably names, or 0.
   InodeId find_entry_inode(InodeId directory_id, std::string_view name) const;
@@ -90,7 +89,7 @@ class ReadLeaseGrantor {
   Runtime& runtime_;
   Replica& replica_;
   Partition& partition_;
-  RpcServer& rpc_server_;
+  ClientSessionTable& sessions_;
   const Duration directory_lease_duration_;
   const uint64_t term_;
   // Every renewal by an earlier leader counts from before this time.
@@ -101,8 +100,6 @@ class ReadLeaseGrantor {
   prometheus::Counter& recall_counter_;
   prometheus::Counter& timeout_counter_;
 
-  // By client id.
-  absl::flat_hash_map<uint64_t, std::shared_ptr<ReadLeaseHolder>> holders_;
   absl::flat_hash_map<InodeId, LeasedInode> inodes_;
   // The sum of the sizes of LeasedInode::client_ids.
   size_t lease_count_ = 0;

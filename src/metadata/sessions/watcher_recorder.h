@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 
+#include "metadata/sessions/client_session_table.h"
 #include "metadata/state/partition.h"
 #include "replication/replica.h"
 
@@ -27,21 +28,28 @@ class WatcherRecorder {
  public:
   // A file with more watchers is recorded with kAnyWatcherId, so further ones need no log entry.
   static constexpr size_t kMaxNamedWatcherCount = 16;
+  // A change of any file waits for the unlisted clients after a change of the leader.
+  static constexpr size_t kMaxUnlistedClientCount = 64;
   // Returns the clients with a watch at this leader. It may stop at kMaxNamedWatcherCount + 1.
   using ListWatchers = std::function<WatcherIds(FileHandle)>;
 
-  WatcherRecorder(Replica& replica, const Partition& partition, ListWatchers list_watchers);
+  WatcherRecorder(Replica& replica, const Partition& partition, const ClientSessionTable& sessions,
+                  ListWatchers list_watchers);
   WatcherRecorder(const WatcherRecorder&) = delete;
   ~WatcherRecorder() { batch_finished_->set(); }
 
   // Runs until it is cancelled.
   Task<void> run_background_work();
   // Until this call, the watchers of earlier terms stay recorded.
-  void end_registration_period() { registration_ended_.set(); }
+  void end_registration_period();
+  // The same for one client, which has registered all its watches.
+  void finish_registration(uint64_t client_id);
 
   // Returns the sequence for find_pending_batch(), or 0 if the watch is recorded already.
   uint64_t add_watcher(FileHandle handle, uint64_t client_id);
-  void remove_watcher(FileHandle handle, uint64_t client_id);
+  void remove_watcher(FileHandle handle);
+  // For a client without watches.
+  void remove_client(uint64_t client_id);
   // Returns an event that is set when `sequence` may have been recorded, or this object is
   // destroyed. Returns null if `sequence` is not pending.
   std::shared_ptr<Event> find_pending_batch(uint64_t sequence) const;
@@ -53,22 +61,31 @@ class WatcherRecorder {
 
  private:
   const WatcherRecordTable& get_table() const { return partition_.get_tables().watcher_records; }
-  WatcherIds list_unregistered_watchers(FileHandle handle) const;
+  // Returns whether the committed record includes the client, and no proposal removes it.
+  bool is_recorded(FileHandle key, uint64_t client_id) const;
+  WatcherIds compute_client_record(uint64_t client_id) const;
   WatcherIds compute_record(FileHandle handle) const;
-  uint64_t enqueue_file(FileHandle handle);
+  uint64_t enqueue_record(FileHandle handle);
   Task<void> commit_batch();
   Task<void> commit_command(proto::PartitionCommand command);
+  Task<void> wait_for_queued_records();
+  Task<void> record_idle_clients();
   Task<void> complete_records();
   Task<void> remove_obsolete_records();
 
   Replica& replica_;
   Runtime& runtime_;
   const Partition& partition_;
+  const ClientSessionTable& sessions_;
   const ListWatchers list_watchers_;
   const uint64_t lineage_;
   Event registration_ended_;
-  // The watches that have ended during the registration period.
-  absl::btree_set<std::pair<FileHandle, uint64_t>> removed_watches_;
+  // The recorded clients of earlier terms that may still register, and the unlisted ones of those.
+  absl::btree_set<uint64_t> awaited_client_ids_;
+  absl::btree_set<uint64_t> awaited_unlisted_ids_;
+  absl::btree_set<uint64_t> watching_client_ids_;
+  // For each unlisted client, when it last added a watch that the file's record lacks.
+  std::map<uint64_t, TimePoint> unlisted_watch_times_;
   // The clients that have registered each file in the current kPopularityInterval.
   absl::btree_map<FileHandle, absl::btree_set<uint64_t>> recent_watcher_ids_;
   // The files to record with kAnyWatcherId, even while they have no watch.

@@ -61,8 +61,7 @@ TEST_F(ClientClaimTest, ShortOpensAndRenewalsNeedNoLogEntry) {
   const double update_count = cluster.sum_metric("metadata_claim_updates_total");
   EXPECT_GT(update_count, 0);
   const FileHandle other_file = create_file("other");
-  for (Duration duration = 0s; duration < 2 * kClaimRenewalInterval;
-       duration += kClaimInterval / 2) {
+  for (Duration duration = 0s; duration < 1min; duration += kClaimInterval / 2) {
     const FileClaim short_claim = first->claim_file(other_file);
     simulator.run_for(kClaimInterval / 2);
   }
@@ -83,7 +82,7 @@ TEST_F(ClientClaimTest, ClaimOfAPausedClientSurvivesAChangeOfLeader) {
   simulator.get_host("first").set_paused(true);
   for (const int index : cluster.get_leader_indexes()) cluster.crash_node(index);
   remove_file();
-  pause_first_client(kClaimTimeout - kClaimRenewalInterval);
+  pause_first_client(kClaimTimeout - 30s);
   EXPECT_EQ(read_text(*first), "contents");
 }
 

@@ -4,7 +4,7 @@
 
 #include "client/path_resolution.h"
 #include "common/stripe_geometry.h"
-#include "protocol/read_lease_methods.h"
+#include "protocol/session_methods.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"

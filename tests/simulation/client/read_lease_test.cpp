@@ -1,7 +1,7 @@
 #include "client/path_resolution.h"
 #include "client_fixture.h"
 #include "metadata/state/partition.h"
-#include "protocol/read_lease_methods.h"
+#include "protocol/session_methods.h"
 
 namespace quorumfs {
 namespace {

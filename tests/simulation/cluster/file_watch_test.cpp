@@ -1,7 +1,8 @@
 // A change is acknowledged only after its watchers know it, also across changes of the leader.
 #include <gtest/gtest.h>
 
-#include "client/file_watcher.h"
+#include "client/lock_manager.h"
+#include "client/sessions/file_watcher.h"
 #include "metadata/sessions/watcher_recorder.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
@@ -182,7 +183,8 @@ TEST_P(FileWatchTest, NewLeaderAwaitsARecentWatcherOnlyUntilItRegisters) {
 TEST_P(FileWatchTest, WatchIsNotConfirmedBeforeItsRecordIsCommitted) {
   WatchingClient& reader = add_client();
   const auto earlier_observer = watch_file(reader, create_file("earlier"));
-  simulator.run_for(1s);
+  // Until the reader is listed, its own record covers all files.
+  simulator.run_for(3s);
   const auto set_followers_paused = [&](bool is_paused) {
     for (int index = 0; index < cluster.get_node_count(); ++index) {
       if (index != leader_index) cluster.get_host(index).set_paused(is_paused);
@@ -265,14 +267,18 @@ TEST_P(FileWatchTest, FilesWithoutAnotherWatcherDoNotWaitForTheTimeout) {
   const FileHandle own_file = create_file("own");
   const FileHandle closed_file = create_file("closed");
   // The writer does not register this watch again.
-  const auto own_observer = std::make_shared<SizeObserver>(writer, own_file);
-  get_value(run_task(writer, FileWatcher(writer).watch_file(own_file, own_observer)));
+  proto::UpdateSessionRequest request;
+  request.set_client_id(writer.get_metadata_session().get_client_id());
+  *request.add_added_files() = encode_watched_file(own_file);
+  get_value(run_task(writer, writer.get_metadata_session().send_renewal(
+                                 0, kUpdateSession, request, simulator.get_time() + 5s)));
   const auto observer = watch_file(add_client(), file);
   watch_file(clients.back(), closed_file);
   simulator.run_for(3s);
   simulator.get_host("client.0").set_paused(true);
   replace_leader();
-  EXPECT_EQ(count_records(), 2);
+  // Of two files and two clients.
+  EXPECT_EQ(count_records(), 4);
   const TimePoint timeout_time = simulator.get_time() + kWatchTimeout;
   for (const FileHandle handle : {*claim, own_file, closed_file}) measure_truncation(handle);
   EXPECT_LT(simulator.get_time(), timeout_time);
@@ -285,16 +291,119 @@ TEST_P(FileWatchTest, FilesWithoutAnotherWatcherDoNotWaitForTheTimeout) {
 TEST_P(FileWatchTest, FurtherWatchersOfAPopularFileNeedNoLogEntry) {
   std::vector<std::shared_ptr<SizeObserver>> observers(WatcherRecorder::kMaxNamedWatcherCount + 1);
   for (auto& observer : observers) observer = watch_file(add_client(), file);
+  const FileHandle other_file = create_file("other");
+  std::vector<std::shared_ptr<SizeObserver>> other_observers(20);
+  for (auto& observer : other_observers) observer = watch_file(add_client(), other_file);
+  simulator.run_for(3s);
   const uint64_t last_index = find_replica(leader_index)->get_status().last_index();
-  for (int index = 0; index < 20; ++index) observers.push_back(watch_file(add_client(), file));
+  while (observers.size() < clients.size()) {
+    observers.push_back(watch_file(clients[observers.size()], file));
+  }
+  other_observers.clear();
   // Maintenance can append a few entries.
   EXPECT_LT(find_replica(leader_index)->get_status().last_index(), last_index + 5);
   simulator.run_for(11s);
   replace_leader();
-  measure_truncation(file);
+  EXPECT_LT(measure_truncation(file), kWatchTimeout);
   for (const auto& observer : observers) EXPECT_EQ(observer->size, 7);
   observers.clear();
   EXPECT_TRUE(simulator.run_until([&] { return count_records() == 0; }, 12s));
+}
+
+TEST_P(FileWatchTest, SeriesOfWatchesNeedsOneLogEntryAndIsKnownToTheNextLeader) {
+  std::vector<FileHandle> handles;
+  while (handles.size() < 30) handles.push_back(create_file(std::to_string(handles.size())));
+  WatchingClient& reader = add_client();
+  const uint64_t last_index = find_replica(leader_index)->get_status().last_index();
+  std::vector<std::shared_ptr<SizeObserver>> observers;
+  for (const FileHandle handle : handles) observers.push_back(watch_file(reader, handle));
+  // Maintenance can append a few entries.
+  EXPECT_LT(find_replica(leader_index)->get_status().last_index(), last_index + 5);
+  simulator.get_host("client.0").set_network_delay(20ms);
+  replace_leader();
+  measure_truncation(handles.back());
+  EXPECT_EQ(observers.back()->size, 7);
+}
+
+TEST_P(FileWatchTest, NewLeaderAwaitsTheLastPageOfARegistration) {
+  WatchingClient& reader = add_client();
+  std::vector<std::shared_ptr<SizeObserver>> observers;
+  for (uint64_t generation = 2; generation < kMaxPageLength + 9; ++generation) {
+    observers.push_back(watch_file(reader, {kRootInodeId, generation}));
+  }
+  const auto observer = watch_file(reader, file);
+  simulator.get_host("client.0").set_network_delay(10ms);
+  replace_leader();
+  measure_truncation(file);
+  EXPECT_EQ(observer->size, 7);
+}
+
+TEST_P(FileWatchTest, WatcherBeyondTheLimitOfUnlistedClientsIsKnownToTheNextLeader) {
+  std::vector<FileHandle> handles;
+  while (clients.size() <= WatcherRecorder::kMaxUnlistedClientCount) {
+    add_client();
+    handles.push_back(create_file(std::to_string(handles.size())));
+  }
+  std::vector<std::shared_ptr<SizeObserver>> observers;
+  for (WatchingClient& reader : clients) {
+    const auto observer = std::make_shared<SizeObserver>(*reader.client, handles[observers.size()]);
+    observer->update_delay = 1ms;
+    get_value(run_task(*reader.client, reader.watcher.watch_file(observer->handle, observer)));
+    observers.push_back(observer);
+  }
+  EXPECT_EQ(count_records(), clients.size() + 1);
+  static_cast<SimulatedHost&>(clients.back().client->get_runtime()).set_network_delay(20ms);
+  replace_leader();
+  measure_truncation(handles.back());
+  EXPECT_EQ(observers.back()->size, 7);
+}
+
+TEST_P(FileWatchTest, LockedFileIsWritableAtOnceAndStaysLocked) {
+  const FileLock lock{.owner = 1, .type = LockType::kExclusive, .begin = 0, .end = UINT64_MAX};
+  get_value(run_task(writer, writer.get_lock_manager().set_lock(file.inode_id, lock)));
+  simulator.run_for(3s);
+  replace_leader();
+  EXPECT_LT(measure_truncation(file), kWatchTimeout);
+  simulator.run_for(2 * MetadataOptions().lock_timeout);
+  Client& other = *add_client().client;
+  EXPECT_TRUE(is_error(run_task(other, other.get_lock_manager().set_lock(file.inode_id, lock)),
+                       ErrorCode::kWouldBlock));
+}
+
+TEST_F(FileWatchTest, ClientThatHasShutDownDelaysNoChange) {
+  watch_file(add_client(), file);
+  Client& reader = *clients.back().client;
+  ASSERT_TRUE(run_task(reader, reader.shut_down(simulator.get_time() + 1s)));
+  clients.clear();
+  EXPECT_LT(measure_truncation(file), kWatchTimeout);
+}
+
+TEST(SessionRenewalTest, OneRequestPerNodeRenewsTheWatchesAndClaimsOfAllPartitions) {
+  constexpr int kPartitionCount = 32;
+  Simulator simulator{get_test_seeds(1).front()};
+  SimulatedCluster::Options options{.node_count = kVoterCount + kShardCount,
+                                    .metadata_node_count = kVoterCount,
+                                    .partition_count = kPartitionCount};
+  options.node.replication.is_leader_balancing_enabled = false;
+  SimulatedCluster cluster(simulator, options);
+  WatchingClient reader{cluster.connect_client("reader")};
+  std::vector<std::shared_ptr<const void>> references;
+  for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+    const FileHandle handle{make_inode_id(partition_id, 2), 1};
+    const auto observer = std::make_shared<SizeObserver>(*reader.client, handle);
+    get_value(simulator.run_task(simulator.get_host("reader"),
+                                 reader.watcher.watch_file(handle, observer)));
+    references.insert(references.end(), {observer, reader.client->claim_file(handle)});
+  }
+  const auto count_requests = [&](std::string_view method) {
+    return cluster.sum_metric(fmt::format("rpc_requests_total{{method=\"{}\"}}", method));
+  };
+  simulator.run_for(4s);
+  const double update_count = count_requests("update_session") + count_requests("update_claims");
+  simulator.run_for(5 * kSessionRenewalInterval);
+  EXPECT_EQ(count_requests("update_session") + count_requests("update_claims"), update_count);
+  EXPECT_GT(count_requests("renew_sessions"), 0);
+  EXPECT_LE(count_requests("renew_sessions"), 6 * kVoterCount);
 }
 
 TEST_P(FileWatchTest, RecordsAreLoadedFromTheStore) {

@@ -7,7 +7,7 @@
 #include "admin/recovery/group_recovery.h"
 #include "admin/recovery/link_count_repair.h"
 #include "admin/recovery/repair_resumer.h"
-#include "client/file_watcher.h"
+#include "client/sessions/file_watcher.h"
 #include "cluster/namespace_repair_state.h"
 #include "protocol/replication_methods.h"
 #include "simulation/maintenance/separate_groups_fixture.h"

@@ -1,6 +1,6 @@
-#include "client/read_lease_set.h"
+#include "client/sessions/read_lease_set.h"
 
-#include "protocol/read_lease_methods.h"
+#include "protocol/session_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -12,7 +12,6 @@ constexpr Duration kKernelTimeoutMargin = 80ms;
 // After a recall has waited for the kernel, nothing is pinned for this long, so that the further
 // recalls of `rm -r` do not wait.
 constexpr Duration kPinBackoff = 2s;
-constexpr Duration kReleaseTimeout = 1s;
 // A slower renewal has waited for an election or a lock, which says nothing about the network.
 constexpr Duration kMaxRenewalLatency = 200ms;
 // A sample of the reference clock may take this much longer than a renewal.
@@ -24,17 +23,17 @@ Duration get_usable_duration(Duration duration) {
 
 }  // namespace
 
-ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client,
+ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set,
                            const ClusterView& cluster_view, uint64_t client_id,
                            InvalidationHandler invalidate)
     : runtime_(rpc_client.get_runtime()),
-      group_client_(group_client),
+      session_set_(session_set),
       client_id_(client_id),
       invalidate_(std::move(invalidate)),
       reference_clock_(rpc_client, cluster_view, client_id),
-      recall_subscription_(rpc_client.subscribe_to_notifications(
-          kRecallReadLeases, std::bind_front(&ReadLeaseSet::handle_recalls, this))),
-      tasks_(runtime_) {}
+      tasks_(runtime_) {
+  session_set_.set_recall_handler(std::bind_front(&ReadLeaseSet::handle_recalls, this));
+}
 
 ReadLeaseSet::Ticket ReadLeaseSet::prepare_request(PartitionId partition_id,
                                                    proto::ReadLeaseRequest& request) {
@@ -93,14 +92,12 @@ TimePoint ReadLeaseSet::pin_directory(InodeId directory_id, TimePoint expiry_tim
   return std::min(expiry_time, now + kKernelTimeout);
 }
 
-Task<bool> ReadLeaseSet::release_leases(Deadline deadline) {
+void ReadLeaseSet::release_leases() {
   is_stopped_ = true;
-  const TimePoint now = runtime_.get_time();
-  for (const auto& [partition_id, session] : std::exchange(sessions_, {})) {
-    if (session.expiry_time <= now) continue;
-    tasks_.spawn(send_release(partition_id, session.session_id, kAllRecalls, now));
+  for (auto& [partition_id, session] : std::exchange(sessions_, {})) {
+    session.released_count = kAllRecalls;
+    if (session.expiry_time > runtime_.get_time()) send_release(partition_id, session);
   }
-  return tasks_.join(deadline);
 }
 
 void ReadLeaseSet::handle_recalls(const proto::ReadLeaseStatus& status) {
@@ -119,24 +116,24 @@ void ReadLeaseSet::handle_recalls(const proto::ReadLeaseStatus& status) {
     pin_backoff_end_time_ = now + kPinBackoff;
   }
   session.recall_count = status.recall_count();
-  tasks_.spawn(send_release(status.partition_id(), session.session_id, session.recall_count,
-                            session.release_time));
+  tasks_.spawn(release_after_pins(status.partition_id(), session.session_id, session.recall_count,
+                                  session.release_time));
 }
 
-// If it fails, the leases expire, and the next request repeats the release.
-Task<void> ReadLeaseSet::send_release(PartitionId partition_id, uint64_t session_id,
-                                      uint64_t released_count, TimePoint release_time) {
+Task<void> ReadLeaseSet::release_after_pins(PartitionId partition_id, uint64_t session_id,
+                                            uint64_t released_count, TimePoint release_time) {
   if (release_time > runtime_.get_time()) co_await runtime_.sleep_until(release_time);
   if (Session& session = sessions_[partition_id]; session.session_id == session_id) {
     session.released_count = std::max(session.released_count, released_count);
+    send_release(partition_id, session);
   }
+}
+
+void ReadLeaseSet::send_release(PartitionId partition_id, const Session& session) {
   proto::ReadLeaseRequest request;
-  request.set_client_id(client_id_);
-  request.set_session_id(session_id);
-  request.set_released_count(released_count);
-  std::ignore = co_await group_client_.call(partition_id, kReleaseReadLeases, std::move(request),
-                                            runtime_.get_time() + kReleaseTimeout,
-                                            {.is_read_only = true, .is_long_running = true});
+  request.set_session_id(session.session_id);
+  request.set_released_count(session.released_count);
+  session_set_.release_leases(partition_id, request);
 }
 
 }  // namespace quorumfs

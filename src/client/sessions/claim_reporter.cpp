@@ -1,10 +1,11 @@
-#include "client/claim_reporter.h"
+#include "client/sessions/claim_reporter.h"
 
 #include "protocol/claim_timing.h"
 
 namespace quorumfs {
 namespace {
 
+constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -48,7 +49,7 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
                                              proto::UpdateClaimsRequest request) {
   while (true) {
     const Result<proto::UpdateClaimsResponse> response = co_await session_.send_renewal(
-        partition_id, kUpdateClaims, request, runtime_.get_time() + kClaimRenewalInterval);
+        partition_id, kUpdateClaims, request, runtime_.get_time() + kRequestTimeout);
     if (response) co_return response->sequence();
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
@@ -57,21 +58,25 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
 Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
   OpenFiles& files = partitions_.at(partition_id);
   proto::UpdateClaimsRequest request;
-  TimePoint renewal_time = kNoDeadline;
+  uint64_t registration_id = 0;
   while (true) {
     const TimePoint now = runtime_.get_time();
     collect_changes(files, request);
     if (!request.changes().empty()) {
-      if (request.sequence() == 0) request.set_holder_id(runtime_.get_random());
+      if (request.sequence() == 0) {
+        request.set_holder_id(runtime_.get_random() | 1);
+        session_set_.keep_claims(partition_id, request.holder_id());
+      }
       request.set_sequence(request.sequence() + 1);
     }
-    if (!request.changes().empty() || now >= renewal_time) {
-      renewal_time = now + kClaimRenewalInterval - kClaimInterval;
+    const uint64_t checked_id =
+        std::exchange(registration_id, session_set_.get_registration_id(partition_id));
+    if (!request.changes().empty() || (request.sequence() != 0 && checked_id != registration_id)) {
       if (co_await deliver_update(partition_id, request) != request.sequence()) {
         // The last claim was released, the claims have expired, or the partition was restored.
         for (auto& [handle, file] : files) file.is_reported = false;
         request.clear_sequence();
-        renewal_time = kNoDeadline;
+        session_set_.keep_claims(partition_id, 0);
         continue;
       }
     }
@@ -80,6 +85,7 @@ Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
     // The tasks of all partitions wake at the same time.
     co_await claims_released_.wait(now + kClaimInterval - now.time_since_epoch() % kClaimInterval);
   }
+  session_set_.keep_claims(partition_id, 0);
   partitions_.erase(partition_id);
 }
 

@@ -4,11 +4,10 @@
 
 #include <map>
 
-#include "client/reference_clock.h"
+#include "client/sessions/reference_clock.h"
+#include "client/sessions/session_set.h"
 #include "common/latency_estimate.h"
 #include "io/runtime/task_scope.h"
-#include "proto/read_lease.pb.h"
-#include "protocol/routing/group_client.h"
 
 namespace quorumfs {
 
@@ -19,7 +18,7 @@ inline bool is_lease_granted(const proto::ReadLeaseStatus& status, InodeId inode
 // As a `start_index`, it selects the expiry by the local clock alone.
 inline constexpr EventIndex kUnconfirmed = 0;
 
-// A client's lease session with each partition: when its read leases expire, and their recalls.
+// A client's read leases in each partition: when they expire, and their recalls.
 // The local clock may have stopped during a pause. So an operation that starts at `start_index`
 // uses a directory's lease only after a later renewal, or a later sample of the reference clock.
 class ReadLeaseSet {
@@ -35,8 +34,9 @@ class ReadLeaseSet {
     ReferenceClock::Time reference_time;
   };
 
-  ReadLeaseSet(RpcClient& rpc_client, GroupClient& group_client, const ClusterView& cluster_view,
+  ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set, const ClusterView& cluster_view,
                uint64_t client_id, InvalidationHandler invalidate);
+  ~ReadLeaseSet() { session_set_.set_recall_handler(nullptr); }
 
   Ticket prepare_request(PartitionId partition_id, proto::ReadLeaseRequest& request);
   // Returns whether the leases that `status` grants may be used.
@@ -50,8 +50,8 @@ class ReadLeaseSet {
   // Returns until when a kernel may cache a directory that is leased until `expiry_time`. Until
   // then a recall of it is not released. The result is in the past if it may not.
   TimePoint pin_directory(InodeId directory_id, TimePoint expiry_time);
-  // Ends all present and future leases. Returns false if `deadline` passed first.
-  Task<bool> release_leases(Deadline deadline);
+  // Ends all present and future leases.
+  void release_leases();
 
  private:
   struct Session {
@@ -67,11 +67,12 @@ class ReadLeaseSet {
   };
 
   void handle_recalls(const proto::ReadLeaseStatus& status);
-  Task<void> send_release(PartitionId partition_id, uint64_t session_id, uint64_t released_count,
-                          TimePoint release_time);
+  Task<void> release_after_pins(PartitionId partition_id, uint64_t session_id,
+                                uint64_t released_count, TimePoint release_time);
+  void send_release(PartitionId partition_id, const Session& session);
 
   Runtime& runtime_;
-  GroupClient& group_client_;
+  SessionSet& session_set_;
   const uint64_t client_id_;
   InvalidationHandler invalidate_;
   ReferenceClock reference_clock_;
@@ -81,7 +82,6 @@ class ReadLeaseSet {
   TimePoint next_pin_sweep_time_;
   TimePoint pin_backoff_end_time_;
   bool is_stopped_ = false;
-  std::shared_ptr<void> recall_subscription_;
   TaskScope tasks_;
 };
 

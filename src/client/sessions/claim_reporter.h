@@ -5,7 +5,7 @@
 #include <map>
 
 #include "client/file_types.h"
-#include "client/metadata_session.h"
+#include "client/sessions/session_set.h"
 
 namespace quorumfs {
 
@@ -13,8 +13,8 @@ namespace quorumfs {
 // contents of those that are deleted. protocol/claim_timing.h has the intervals.
 class ClaimReporter {
  public:
-  ClaimReporter(Runtime& runtime, MetadataSession& session)
-      : runtime_(runtime), session_(session), scope_(runtime) {}
+  ClaimReporter(Runtime& runtime, MetadataSession& session, SessionSet& session_set)
+      : runtime_(runtime), session_(session), session_set_(session_set), scope_(runtime) {}
 
   // See Client::claim_file() and Client::shut_down().
   FileClaim claim_file(FileHandle handle);
@@ -36,6 +36,7 @@ class ClaimReporter {
 
   Runtime& runtime_;
   MetadataSession& session_;
+  SessionSet& session_set_;
   // Each entry has one task of report_claims().
   std::map<PartitionId, OpenFiles> partitions_;
   Event claims_released_;

@@ -2,16 +2,15 @@
 
 #include <map>
 
-#include "client/metadata_session.h"
-#include "proto/file_watch.pb.h"
+#include "client/sessions/session_set.h"
 
 namespace quorumfs {
 
 class Client;
 
-// Registers watches with the partitions' leaders, and acknowledges their notifications. It must not
-// outlive its Client. See docs/design/file-watches.md.
-class FileWatcher {
+// A client's file watches, which it registers through the SessionSet. A Client has at most one, and
+// must outlive it. See docs/design/file-watches.md.
+class FileWatcher final : private SessionSet::WatchHandler {
  public:
   class Observer {
    public:
@@ -24,6 +23,8 @@ class FileWatcher {
   };
 
   explicit FileWatcher(Client& client);
+  FileWatcher(const FileWatcher&) = delete;
+  ~FileWatcher() override { sessions_.set_watch_handler(nullptr); }
 
   // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
   // watch is recorded, and for up to 2 s until the observer has handled the registration.
@@ -49,44 +50,31 @@ class FileWatcher {
     std::shared_ptr<Event> registered;
   };
   struct PartitionState {
-    uint64_t session_id = 0;
-    // MetadataSession::find_connected_leader() at the last response.
-    NodeId leader_id = 0;
     std::map<FileHandle, Watch> watches;
     absl::btree_set<FileHandle> unregistered_handles;
-    // From the notification until the response to its acknowledgement.
-    absl::btree_set<uint64_t> received_change_ids;
-    std::vector<uint64_t> handled_change_ids;
-    TimePoint renewal_time;
+    // Of the next removal of unused watches.
     TimePoint removal_time;
-    bool is_running = false;
-    // UpdateWatchesResponse::is_relayed of the last response.
-    bool is_relayed = false;
-    bool is_polling = false;
-    WaitQueue has_work;
+    // Until the next removal, because the partition has no room.
+    bool is_refused = false;
   };
 
-  Task<Result<proto::UpdateWatchesResponse>> send_request(
-      PartitionId partition_id, const proto::UpdateWatchesRequest& request);
-  Task<void> poll_notifications(PartitionId partition_id);
-  void handle_notification(const proto::WatchNotification& notification);
+  bool has_watches(PartitionId partition_id) const override;
+  bool collect_updates(PartitionId partition_id, proto::UpdateSessionRequest& request) override;
+  void handle_lost_watches(PartitionId partition_id,
+                           const proto::UpdateSessionRequest& request) override;
+  void handle_response(PartitionId partition_id, const proto::UpdateSessionRequest& request,
+                       const proto::UpdateSessionResponse& response) override;
+  void handle_read_only_partition(PartitionId partition_id) override;
+  void handle_change(PartitionId partition_id, const proto::WatchNotification& change) override;
   Task<void> acknowledge_change(Task<void> handler, PartitionId partition_id, uint64_t change_id);
-  void add_acknowledgement(PartitionId partition_id, uint64_t change_id);
-  void start_updates(PartitionId partition_id);
-  Task<void> send_updates(PartitionId partition_id);
-  proto::UpdateWatchesRequest collect_updates(PartitionState& partition) const;
-  Task<void> finish_registrations(PartitionId partition_id, uint64_t session_id,
+  Task<void> finish_registrations(PartitionId partition_id, uint64_t registration_id,
                                   uint64_t record_sequence,
                                   std::vector<Registration> registrations);
-  void record_response(PartitionId partition_id, const proto::UpdateWatchesRequest& request,
-                       const proto::UpdateWatchesResponse& response);
 
   Client& client_;
-  RpcClient& rpc_client_;
   Runtime& runtime_;
-  MetadataSession& session_;
+  SessionSet& sessions_;
   std::map<PartitionId, PartitionState> partitions_;
-  std::shared_ptr<void> subscription_;
   TaskScope tasks_;
 };
 

@@ -1,4 +1,4 @@
-#include "client/reference_clock.h"
+#include "client/sessions/reference_clock.h"
 
 #include "cluster/methods.h"
 #include "io/network/address.h"

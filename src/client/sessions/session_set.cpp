@@ -1,0 +1,264 @@
+#include "client/sessions/session_set.h"
+
+#include "protocol/session_methods.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kRenewalTimeout = 1s;
+constexpr Duration kMinRenewalInterval = 100ms;
+constexpr Duration kRetryDelay = 50ms;
+// Well below metadata.watch_timeout_ms, for which a new leader waits for registrations.
+constexpr Duration kLeaderCheckInterval = 50ms;
+// A client stays recorded this long after its last watch, so that its next needs no log entry.
+constexpr Duration kWatcherRetention = 3s;
+
+}  // namespace
+
+TimePoint SessionSet::Session::get_renewal_time() const {
+  if (lock_reference.expired()) return last_renewal_time + kSessionRenewalInterval;
+  return last_renewal_time + std::clamp(lock_timeout / kLockRenewalsPerTimeout, kMinRenewalInterval,
+                                        kSessionRenewalInterval);
+}
+
+SessionSet::SessionSet(RpcClient& rpc_client, const ClusterView& cluster_view,
+                       MetadataSession& metadata)
+    : runtime_(rpc_client.get_runtime()),
+      rpc_client_(rpc_client),
+      cluster_view_(cluster_view),
+      metadata_(metadata),
+      subscription_(rpc_client.subscribe_to_notifications(
+          kNotifySession, std::bind_front(&SessionSet::handle_notification, this))),
+      tasks_(runtime_) {}
+
+void SessionSet::set_watch_handler(WatchHandler* handler) {
+  QFS_CHECK(handler == nullptr || watch_handler_ == nullptr);
+  watch_handler_ = handler;
+}
+
+void SessionSet::start_update(PartitionId partition_id) {
+  Session& session = sessions_[partition_id];
+  session.has_work.notify_all();
+  if (!std::exchange(session.is_running, true)) tasks_.spawn(run_session(partition_id));
+}
+
+void SessionSet::request_update(PartitionId partition_id) {
+  sessions_[partition_id].needs_update = true;
+  start_update(partition_id);
+}
+
+void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id) {
+  sessions_[partition_id].handled_change_ids.push_back(change_id);
+  request_update(partition_id);
+}
+
+void SessionSet::release_leases(PartitionId partition_id, const proto::ReadLeaseRequest& release) {
+  std::optional<proto::ReadLeaseRequest>& queued = sessions_[partition_id].lease_release;
+  if (!queued || queued->session_id() != release.session_id() ||
+      queued->released_count() < release.released_count()) {
+    queued = release;
+  }
+  request_update(partition_id);
+}
+
+std::shared_ptr<void> SessionSet::keep_locks(PartitionId partition_id) {
+  Session& session = sessions_[partition_id];
+  std::shared_ptr<void> reference = session.lock_reference.lock();
+  if (reference) return reference;
+  session.lock_reference = reference = std::make_shared<bool>();
+  start_update(partition_id);
+  return reference;
+}
+
+void SessionSet::keep_claims(PartitionId partition_id, uint64_t holder_id) {
+  sessions_[partition_id].claim_holder_id = holder_id;
+  if (holder_id != 0) request_update(partition_id);
+}
+
+Task<bool> SessionSet::shut_down(Deadline deadline) {
+  is_stopping_ = true;
+  for (auto& [partition_id, session] : sessions_) session.has_work.notify_all();
+  const auto has_update = [](const auto& entry) {
+    return entry.second.needs_update || entry.second.is_updating || entry.second.last_watch_time;
+  };
+  return update_finished_.wait_until(
+      [this, has_update] { return std::ranges::none_of(sessions_, has_update); }, deadline);
+}
+
+void SessionSet::handle_notification(const proto::SessionStatus& status) {
+  const PartitionId partition_id = status.leases().partition_id();
+  const Session& session = sessions_[partition_id];
+  if (session.needs_renewals() && status.registration_id() != session.registration_id) {
+    request_update(partition_id);
+  }
+  handle_status(status);
+}
+
+void SessionSet::handle_status(const proto::SessionStatus& status) {
+  const PartitionId partition_id = status.leases().partition_id();
+  if (recall_handler_) recall_handler_(status.leases());
+  for (const proto::WatchNotification& change : status.changes()) {
+    if (!sessions_[partition_id].received_change_ids.insert(change.change_id()).second) continue;
+    if (watch_handler_ != nullptr) {
+      watch_handler_->handle_change(partition_id, change);
+    } else {
+      acknowledge_change(partition_id, change.change_id());
+    }
+  }
+}
+
+Task<void> SessionSet::run_session(PartitionId partition_id) {
+  Session& session = sessions_.at(partition_id);
+  while (true) {
+    if (std::optional<proto::UpdateSessionRequest> request = collect_update(partition_id)) {
+      session.is_updating = true;
+      co_await deliver_update(partition_id, std::move(*request));
+      session.is_updating = false;
+      update_finished_.notify_all();
+      continue;
+    }
+    if (!session.needs_renewals()) break;
+    const TimePoint now = runtime_.get_time();
+    if (now >= session.get_renewal_time()) {
+      start_renewal(session.connected_leader_id);
+      continue;
+    }
+    // The tasks of all partitions wake at the same time.
+    const TimePoint check_time =
+        session.monitors_leader()
+            ? now + kLeaderCheckInterval - now.time_since_epoch() % kLeaderCheckInterval
+            : kNoDeadline;
+    co_await session.has_work.wait(std::min(check_time, session.get_renewal_time()));
+  }
+  session.is_running = false;
+}
+
+std::optional<proto::UpdateSessionRequest> SessionSet::collect_update(PartitionId partition_id) {
+  Session& session = sessions_.at(partition_id);
+  const TimePoint now = runtime_.get_time();
+  const bool has_watches =
+      !is_stopping_ && watch_handler_ != nullptr && watch_handler_->has_watches(partition_id);
+  if (has_watches) session.last_watch_time = now;
+  if (session.monitors_leader()) metadata_.monitor_leader(partition_id);
+  proto::UpdateSessionRequest request;
+  bool is_due = std::exchange(session.needs_update, false);
+  if (session.needs_renewals() &&
+      metadata_.find_connected_leader(partition_id, rpc_client_) != session.connected_leader_id) {
+    is_due = true;
+    if (has_watches) watch_handler_->handle_lost_watches(partition_id, request);
+  }
+  if (has_watches) {
+    is_due |= watch_handler_->collect_updates(partition_id, request);
+  } else {
+    request.set_watch_count(0);
+    if (session.last_watch_time &&
+        (is_stopping_ || now >= *session.last_watch_time + kWatcherRetention)) {
+      session.last_watch_time.reset();
+      request.set_ends_watches(true);
+      is_due = true;
+    }
+  }
+  if (!is_due) return std::nullopt;
+  for (const uint64_t change_id : std::exchange(session.handled_change_ids, {})) {
+    request.add_acknowledged_change_ids(change_id);
+  }
+  if (session.lease_release) {
+    *request.mutable_leases() = *std::exchange(session.lease_release, std::nullopt);
+  }
+  request.set_claim_holder_id(session.claim_holder_id);
+  request.set_sequence(++session.update_count);
+  return request;
+}
+
+Task<void> SessionSet::deliver_update(PartitionId partition_id,
+                                      proto::UpdateSessionRequest request) {
+  Session& session = sessions_.at(partition_id);
+  do {
+    session.last_renewal_time = runtime_.get_time();
+    const auto response = co_await send_request(partition_id, request);
+    if (!response) {
+      co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+      continue;
+    }
+    const uint64_t registration_id = response->status().registration_id();
+    const bool is_new = std::exchange(session.registration_id, registration_id) != registration_id;
+    session.connected_leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
+    session.lock_timeout = response->lock_timeout_ms() * 1ms;
+    if (watch_handler_ == nullptr) break;
+    watch_handler_->handle_response(partition_id, request, *response);
+    if (is_new) watch_handler_->handle_lost_watches(partition_id, request);
+    break;
+  } while (session.needs_renewals());
+}
+
+Task<Result<proto::UpdateSessionResponse>> SessionSet::send_request(
+    PartitionId partition_id, proto::UpdateSessionRequest request) {
+  request.set_client_id(metadata_.get_client_id());
+  // Its latency must not count as that of a commit.
+  const GroupCallOptions options{.is_long_running = true};
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::UpdateSessionResponse response,
+      co_await metadata_.send_renewal(partition_id, kUpdateSession, request,
+                                      runtime_.get_time() + kRequestTimeout, options));
+  if (!response.has_status()) {
+    if (watch_handler_ != nullptr) watch_handler_->handle_read_only_partition(partition_id);
+    co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
+  }
+  Session& session = sessions_[partition_id];
+  for (const uint64_t change_id : request.acknowledged_change_ids()) {
+    session.received_change_ids.erase(change_id);
+  }
+  // deliver_update() checks the registration id of its own responses.
+  request.sequence() != 0 ? handle_status(response.status())
+                          : handle_notification(response.status());
+  session.is_relayed = response.is_relayed();
+  if (session.is_relayed && !std::exchange(session.is_polling, true)) {
+    tasks_.spawn(poll_status(partition_id));
+  }
+  co_return response;
+}
+
+void SessionSet::start_renewal(NodeId node_id) {
+  proto::RenewSessionsRequest request;
+  request.set_client_id(metadata_.get_client_id());
+  for (auto& [partition_id, session] : sessions_) {
+    if (session.connected_leader_id != node_id || !session.needs_renewals()) continue;
+    session.last_renewal_time = runtime_.get_time();
+    proto::SessionReference& reference = *request.add_sessions();
+    reference.set_partition_id(partition_id);
+    reference.set_registration_id(session.registration_id);
+    // The node is probably unreachable.
+    if (session.is_relayed) request_update(partition_id);
+  }
+  tasks_.spawn(send_renewal(node_id, std::move(request)));
+}
+
+// A session that the node does not renew is renewed by an update, which finds the leader.
+Task<void> SessionSet::send_renewal(NodeId node_id, proto::RenewSessionsRequest request) {
+  if (const std::optional<Peer> node = cluster_view_.find_peer(node_id)) {
+    if (const auto response = co_await rpc_client_.call(*node, kRenewSessions, request,
+                                                        runtime_.get_time() + kRenewalTimeout)) {
+      for (const PartitionId partition_id : response->unknown_partition_ids()) {
+        request_update(partition_id);
+      }
+      co_return;
+    }
+  }
+  for (const proto::SessionReference& session : request.sessions()) {
+    request_update(session.partition_id());
+  }
+}
+
+Task<void> SessionSet::poll_status(PartitionId partition_id) {
+  Session& session = sessions_.at(partition_id);
+  proto::UpdateSessionRequest request;
+  request.set_awaits_status(true);
+  while (session.is_relayed && session.last_watch_time) {
+    if (co_await send_request(partition_id, request)) continue;
+    co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
+  }
+  session.is_polling = false;
+}
+
+}  // namespace quorumfs

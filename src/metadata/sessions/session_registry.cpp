@@ -1,0 +1,38 @@
+#include "metadata/sessions/session_registry.h"
+
+namespace quorumfs {
+
+void SessionRegistry::add_session(uint64_t client_id, PartitionId partition_id,
+                                  uint64_t registration_id) {
+  const MutexLock lock(mutex_);
+  registrations_[{client_id, partition_id}] = {registration_id};
+}
+
+void SessionRegistry::remove_session(uint64_t client_id, PartitionId partition_id) {
+  const MutexLock lock(mutex_);
+  registrations_.erase({client_id, partition_id});
+}
+
+TimePoint SessionRegistry::get_renewal_time(uint64_t client_id, PartitionId partition_id) const {
+  const MutexLock lock(mutex_);
+  const auto found = registrations_.find({client_id, partition_id});
+  return found == registrations_.end() ? TimePoint() : found->second.renewal_time;
+}
+
+proto::RenewSessionsResponse SessionRegistry::renew_sessions(
+    const proto::RenewSessionsRequest& request, TimePoint now) {
+  proto::RenewSessionsResponse response;
+  const MutexLock lock(mutex_);
+  for (const proto::SessionReference& session : request.sessions()) {
+    const auto found = registrations_.find({request.client_id(), session.partition_id()});
+    if (found != registrations_.end() &&
+        found->second.registration_id == session.registration_id()) {
+      found->second.renewal_time = now;
+    } else {
+      response.add_unknown_partition_ids(session.partition_id());
+    }
+  }
+  return response;
+}
+
+}  // namespace quorumfs
