@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include "interpreter_access.h"
 
@@ -43,6 +44,13 @@ File FileCursor::get_readable_file() const {
 File FileCursor::get_writable_file() const {
   if (!is_writable()) raise_unsupported_operation(mode_, "writing");
   return get_file();
+}
+
+void FileCursor::close_file() {
+  const std::optional<File> file = std::exchange(file_, std::nullopt);
+  if (!file || !is_writable()) return;
+  const GilRelease release;
+  file->close();
 }
 
 // The child of a fork() can inherit a locked mutex. All its requests are refused anyway.

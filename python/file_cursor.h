@@ -31,7 +31,7 @@ class FileCursor {
   File get_file() const;
   File get_readable_file() const;
   File get_writable_file() const;
-  void close_file() { file_.reset(); }
+  void close_file();
 
   size_t write_data(const pybind11::object& data);
   // Both read at most kMaxTransferBytes.

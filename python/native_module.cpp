@@ -129,6 +129,11 @@ void bind_file_system(py::module_& module) {
       .def("convert_to_volume", &FileSystem::convert_to_volume, ReleaseGil())
       .def("set_volume_limits", &FileSystem::set_volume_limits, ReleaseGil())
       .def("delete_volume", &FileSystem::delete_volume, ReleaseGil())
+      .def("set_write_once", &FileSystem::set_write_once, ReleaseGil())
+      .def("publish_tree", &FileSystem::publish_tree, ReleaseGil())
+      .def("unpublish_tree", &FileSystem::unpublish_tree, ReleaseGil())
+      .def("is_frozen", &FileSystem::is_frozen, ReleaseGil())
+      .def("is_published", &FileSystem::is_published, ReleaseGil())
       .def("read_symlink", [](const FileSystem& file_system, const std::string& path) {
         std::string target;
         {

@@ -45,7 +45,7 @@ enum class IfExists {
   // Throws already_exists.
   kFail,
   kOpen,
-  // Empties the file, as O_TRUNC does. Other handles stay valid.
+  // Empties the file, as O_TRUNC does. Other handles stay valid, unless the file was frozen.
   kTruncate,
   // Empties the file and ends its generation: writes through other handles get FileGoneError.
   kRecreate,
@@ -82,8 +82,9 @@ struct VolumeUsage : Usage {
 };
 
 namespace detail {
+class OpenFile;
 class Session;
-}
+}  // namespace detail
 
 // A handle to one generation of a regular file. It has no position and buffers nothing. Until
 // its last copy is destroyed, it reads the file's last contents after a delete, replacement or
@@ -104,11 +105,16 @@ class File {
   void truncate(uint64_t size) const;
   FileStatus get_status() const;
 
+  // Ends the writing through this handle and its copies, which freezes a file in a write-once tree.
+  // The destruction of the last copy does so too. In an outage, the freeze follows after the
+  // return.
+  void close() const;
+
  private:
   friend class FileSystem;
-  File(std::shared_ptr<detail::Session> session, uint64_t inode, uint64_t generation);
+  File(std::shared_ptr<detail::OpenFile> open_file, uint64_t inode, uint64_t generation);
 
-  std::shared_ptr<detail::Session> session_;
+  std::shared_ptr<detail::OpenFile> open_file_;
   uint64_t inode_;
   uint64_t generation_;
 };
@@ -153,6 +159,16 @@ class FileSystem {
   void create_symlink(const std::string& target, const std::string& path) const;
   std::string read_symlink(const std::string& path) const;
   void create_hard_link(const std::string& existing_path, const std::string& new_path) const;
+
+  // Files that are then created in the directory `path` freeze at their last close.
+  void set_write_once(const std::string& path, bool is_write_once = true) const;
+  bool is_frozen(const std::string& path) const;
+  // Makes a tree immutable, irreversibly. Without `allow_shared_links`, a file with a hard link
+  // outside the tree gives too_many_links.
+  void publish_tree(const std::string& path, bool allow_shared_links = false) const;
+  bool is_published(const std::string& path) const;
+  // Deletes a published tree.
+  void unpublish_tree(const std::string& path) const;
 
   // The `path` of a volume is that of its root. Returns the volumes in path order.
   std::vector<Volume> list_volumes() const;

@@ -127,6 +127,24 @@ class FileSystem:
     def readlink(self, path: Path) -> str:
         return os.fsdecode(self._client.read_symlink(os.fsencode(path)))
 
+    def set_write_once(self, path: Path, is_write_once: bool = True) -> None:
+        """Files that are then created in the directory `path` freeze at their last close."""
+        self._client.set_write_once(os.fsencode(path), is_write_once)
+
+    def publish(self, path: Path, *, allow_shared_links: bool = False) -> None:
+        """Makes a tree immutable, irreversibly."""
+        self._client.publish_tree(os.fsencode(path), allow_shared_links)
+
+    def unpublish(self, path: Path) -> None:
+        """Deletes a published tree."""
+        self._client.unpublish_tree(os.fsencode(path))
+
+    def is_frozen(self, path: Path) -> bool:
+        return self._client.is_frozen(os.fsencode(path))
+
+    def is_published(self, path: Path) -> bool:
+        return self._client.is_published(os.fsencode(path))
+
     def list_volumes(self) -> list[Volume]:
         """Returns the volumes in the order of their paths."""
         return self._client.list_volumes()

@@ -29,4 +29,17 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .is_converting = attributes.is_converting()};
 }
 
+inline DirectoryPage to_directory_page(proto::ReadDirectoryResponse response) {
+  DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};
+  page.entries.reserve(response.entries_size());
+  for (proto::DirectoryEntry& entry : *response.mutable_entries()) {
+    page.entries.push_back({std::move(*entry.mutable_name()), entry.inode_id(), entry.file_type()});
+    page.entries.back().is_volume_root = entry.is_volume_root();
+    if (entry.has_attributes()) {
+      page.entries.back().attributes = to_file_attributes(entry.attributes());
+    }
+  }
+  return page;
+}
+
 }  // namespace quorumfs

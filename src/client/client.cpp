@@ -36,7 +36,7 @@ Client::Components::Components(Runtime& runtime, Network& network,
       claim_reporter(runtime, session, session_set),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       writer(runtime, session, data_path, lock_manager, options),
-      reader(runtime, session, data_path, options) {}
+      reader(runtime, session, data_path, final_extents, options) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
                ClientOptions options)
@@ -77,6 +77,7 @@ FileClaim Client::claim_file(FileHandle handle) {
 }
 
 Task<bool> Client::shut_down(Deadline deadline) {
+  co_await components_->writer_registry.wait_for_all_releases(deadline);
   components_->cache.release_leases();
   co_await components_->session_set.shut_down(deadline);
   const bool is_released = co_await components_->claim_reporter.release_claims(deadline);
@@ -118,6 +119,8 @@ Task<Result<FileAttributes>> Client::mutate_inode(proto::MutationRequest request
 Deadline Client::get_operation_deadline() const { return components_->get_operation_deadline(); }
 GroupClient& Client::get_group_client() { return components_->group_client; }
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }
+WriterRegistry& Client::get_writer_registry() { return components_->writer_registry; }
+PublishedTreeCache& Client::get_published_tree_cache() { return components_->published_trees; }
 MetadataSession& Client::get_metadata_session() { return components_->session; }
 SessionSet& Client::get_session_set() { return components_->session_set; }
 Runtime& Client::get_runtime() { return components_->runtime; }

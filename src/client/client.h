@@ -24,6 +24,8 @@ class GroupClient;
 class LockManager;
 class MetadataSession;
 class SessionSet;
+class PublishedTreeCache;
+class WriterRegistry;
 struct FileExtent;
 
 struct WriteOptions {
@@ -112,8 +114,9 @@ class Client {
                                                 std::string name);
   // Removes an entry that is not a directory. Removal of the last link ends the generation.
   // Unless `expected_inode_id` is 0, an entry of another inode gives kNotFound.
+  // This client can still write the file `kept_inode_id`, if that has `allows_unlinked_writes`.
   Task<Result<void>> remove_file(InodeId directory_id, std::string name,
-                                 InodeId expected_inode_id = 0);
+                                 InodeId expected_inode_id = 0, InodeId kept_inode_id = 0);
   // Like remove_file() for up to kMaxRemovalBatchLength `names`, of which absent ones are no error.
   // Returns the indexes of those that it has left to remove_file().
   // Errors: kNotSupported before the finalization of the upgrade.
@@ -133,6 +136,8 @@ class Client {
       ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace);
 
   LockManager& get_lock_manager();
+  WriterRegistry& get_writer_registry();
+  PublishedTreeCache& get_published_tree_cache();
   MetadataSession& get_metadata_session();
   GroupClient& get_group_client();
   // For the operations in subdirectories of client/. Returns the attributes of the response.

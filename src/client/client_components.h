@@ -6,11 +6,13 @@
 #include "client/data/remote_segment_directory.h"
 #include "client/file_reader.h"
 #include "client/file_writer.h"
+#include "client/immutable/final_extent_cache.h"
+#include "client/immutable/writer_registry.h"
 #include "client/lock_manager.h"
 #include "client/metadata_cache.h"
 #include "client/metadata_session.h"
-#include "client/volumes/volume_status_cache.h"
 #include "client/sessions/claim_reporter.h"
+#include "client/volumes/volume_status_cache.h"
 #include "cluster/map_subscriber.h"
 
 namespace quorumfs {
@@ -40,6 +42,9 @@ struct Client::Components {
   MetadataSession session;
   SessionSet session_set{rpc_client, cluster_view, session};
   MetadataCache cache;
+  PublishedTreeCache published_trees{runtime, cluster_view, session, options.operation_timeout};
+  FinalExtentCache final_extents{runtime, cluster_view, session, published_trees};
+  WriterRegistry writer_registry{runtime, session, options.operation_timeout};
   LockManager lock_manager;
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;

@@ -26,7 +26,8 @@ std::vector<InodeId> list_parent_directories(const proto::MutationRequest& reque
 
 void update_parent_directories(MetadataCache& cache, const proto::MutationRequest& request,
                                const proto::MutationResponse& response) {
-  if (request.has_create_inode() && !response.is_created()) return;
+  if (request.has_create_inode() && (!response.is_created() || request.create_inode().is_unnamed()))
+    return;
   for (const InodeId directory_id : list_parent_directories(request)) {
     // A subdirectory also changes the link count.
     if (S_ISDIR(response.attributes().mode())) {
@@ -40,7 +41,7 @@ void update_parent_directories(MetadataCache& cache, const proto::MutationReques
 void record_ended_generations(GoneFileTable& gone_files, const proto::MutationResponse& response) {
   for (const proto::InodeAttributes* inode :
        {&response.attributes(), &response.replaced_attributes()}) {
-    if (S_ISREG(inode->mode()) && inode->link_count() == 0) {
+    if (S_ISREG(inode->mode()) && inode->link_count() == 0 && inode->owner_client_id() == 0) {
       gone_files.record_file_gone({inode->inode_id(), inode->generation()});
     }
   }
@@ -77,6 +78,7 @@ proto::ExistingFileAction get_existing_file_action(CreateMode mode) {
     case CreateMode::kRecreate:
       return proto::EXISTING_FILE_RECREATE;
     case CreateMode::kExclusive:
+    case CreateMode::kUnnamed:
       break;
   }
   return proto::EXISTING_FILE_FAIL;
@@ -96,6 +98,8 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
   if (response) {
     update_parent_directories(cache, request, *response);
     record_ended_generations(writer.get_gone_files(), *response);
+    published_trees.erase_attributes(response->attributes().inode_id());
+    published_trees.erase_attributes(response->replaced_attributes().inode_id());
   }
   co_return response;
 }
@@ -112,7 +116,16 @@ Task<Result<FileAttributes>> Client::create_file(InodeId directory_id, std::stri
   proto::MutationRequest request =
       make_create_request(directory_id, std::move(name), S_IFREG, inode);
   request.mutable_create_inode()->set_existing_file_action(get_existing_file_action(mode));
-  return components_->mutate_inode(std::move(request));
+  request.mutable_create_inode()->set_registers_writer(inode.registers_writer);
+  request.mutable_create_inode()->set_is_unnamed(mode == CreateMode::kUnnamed);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MutationResponse response,
+                          co_await components_->apply_mutation(std::move(request)));
+  FileAttributes file = to_file_attributes(response.attributes());
+  if (inode.registers_writer && file.needs_writer_registration()) {
+    components_->writer_registry.add_writer(
+        file.handle, response.is_created() ? Registration::kConfirmed : Registration::kPossible);
+  }
+  co_return file;
 }
 
 Task<Result<FileAttributes>> Client::create_directory(InodeId directory_id, std::string name,
@@ -146,9 +159,10 @@ Task<Result<FileAttributes>> Client::create_hard_link(InodeId inode_id, InodeId 
 }
 
 Task<Result<void>> Client::remove_file(InodeId directory_id, std::string name,
-                                       InodeId expected_inode_id) {
+                                       InodeId expected_inode_id, InodeId kept_inode_id) {
   proto::MutationRequest request = make_remove_request(directory_id, std::move(name), false);
   request.mutable_remove_entry()->set_expected_inode_id(expected_inode_id);
+  request.mutable_remove_entry()->set_kept_inode_id(kept_inode_id);
   return discard_response(components_->apply_mutation(std::move(request)));
 }
 
@@ -192,6 +206,11 @@ Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, Attribute
   if (changes.gid) change.set_gid(*changes.gid);
   if (changes.size) change.set_size(*changes.size);
   if (changes.is_buffered) change.set_is_buffered(*changes.is_buffered);
+  if (changes.is_write_once) change.set_is_write_once(*changes.is_write_once);
+  if (changes.allows_unlinked_writes)
+    change.set_allows_unlinked_writes(*changes.allows_unlinked_writes);
+  change.set_sets_immutable(changes.sets_immutable);
+  change.set_sets_removing(changes.sets_removing);
   change.set_clears_set_id_bits(changes.clears_set_id_bits);
   if (changes.required_uid) change.set_required_uid(*changes.required_uid);
   if (changes.required_gid) change.set_required_gid(*changes.required_gid);

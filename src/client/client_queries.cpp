@@ -64,6 +64,14 @@ Task<Result<FileAttributes>> fetch_entry(MetadataCache& cache, InodeId directory
                        directory_id, kMaxLookupAttemptCount);
 }
 
+Task<Result<FileAttributes>> fetch_published_entry(PublishedTreeCache& cache, InodeId directory_id,
+                                                   const std::string& name) {
+  QFS_CO_ASSIGN_OR_RETURN(PublishedEntry entry, co_await cache.look_up_entry(directory_id, name));
+  if (entry.attributes) co_return std::move(*entry.attributes);
+  co_return make_error(ErrorCode::kNotFound, "the published directory_id={} has no such entry",
+                       directory_id);
+}
+
 }  // namespace
 
 uint64_t Client::start_path_resolution() { return components_->cache.start_operation(); }
@@ -72,14 +80,25 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
                                                    std::optional<uint64_t> start_index) {
   Components& client = *components_;
   if (!start_index) start_index = client.cache.start_operation();
-  Result<FileAttributes> attributes = co_await fetch_entry(
-      client.cache, directory_id, name, *start_index, client.get_operation_deadline());
-  if (attributes) client.cache.pin_entry(directory_id, name, *attributes, *start_index);
+  Result<FileAttributes> attributes;
+  if (client.published_trees.has_directory(directory_id)) {
+    attributes = co_await fetch_published_entry(client.published_trees, directory_id, name);
+  } else {
+    attributes = co_await fetch_entry(client.cache, directory_id, name, *start_index,
+                                      client.get_operation_deadline());
+    if (attributes) client.cache.pin_entry(directory_id, name, *attributes, *start_index);
+  }
+  if (attributes) {
+    client.published_trees.add_directory(*attributes);
+    client.final_extents.add_file(*attributes);
+  }
   co_return attributes;
 }
 
 Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
   Components& client = *components_;
+  if (auto published = client.published_trees.find_attributes(handle))
+    co_return std::move(*published);
   const EventIndex start_index = client.cache.start_operation();
   Result<FileAttributes> attributes =
       co_await fetch_attributes(client.cache, handle, start_index, client.get_operation_deadline());
@@ -89,6 +108,9 @@ Task<Result<FileAttributes>> Client::get_attributes(FileHandle handle) {
 
 Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::string start_after,
                                                    bool include_attributes) {
+  if (components_->published_trees.has_directory(directory_id)) {
+    co_return co_await components_->published_trees.read_directory(directory_id, start_after);
+  }
   proto::ReadDirectoryRequest request;
   request.set_directory_id(directory_id);
   request.set_start_after_name(std::move(start_after));
@@ -97,16 +119,7 @@ Task<Result<DirectoryPage>> Client::read_directory(InodeId directory_id, std::st
                           co_await components_->session.send_query(
                               get_inode_partition(directory_id), kReadDirectory, std::move(request),
                               components_->get_operation_deadline()));
-  DirectoryPage page{.has_more = response.has_more(), .parent_id = response.parent_id()};
-  page.entries.reserve(response.entries_size());
-  for (proto::DirectoryEntry& entry : *response.mutable_entries()) {
-    page.entries.push_back({std::move(*entry.mutable_name()), entry.inode_id(), entry.file_type()});
-    page.entries.back().is_volume_root = entry.is_volume_root();
-    if (entry.has_attributes()) {
-      page.entries.back().attributes = to_file_attributes(entry.attributes());
-    }
-  }
-  co_return page;
+  co_return to_directory_page(std::move(response));
 }
 
 Task<Result<std::string>> Client::read_symlink(InodeId inode_id) {

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "client/attribute_conversion.h"
+#include "client/immutable/final_extent_cache.h"
 #include "common/stripe_geometry.h"
 #include "protocol/file_extent.h"
 
@@ -46,9 +48,10 @@ Result<void> apply_extent_update(const proto::ExtentPage& page, ExtentsByEnd& ex
 }  // namespace
 
 FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       const ClientOptions& options)
+                       FinalExtentCache& final_extents, const ClientOptions& options)
     : runtime_(runtime),
       data_path_(data_path),
+      final_extents_(final_extents),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_read_seconds", "Duration of successful reads")),
@@ -70,12 +73,16 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const TimePoint start_time = runtime_.get_time();
   const Deadline deadline = start_time + options_.operation_timeout;
   for (int restart_count = 0;; ++restart_count) {
+    const bool may_use_old_extents = restart_count == 0 && final_extents_.has_file(handle);
     Result<Buffer> data = co_await read_one_version(handle, range, deadline, extents);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
+      co_return data;
     }
-    if (!has_error(data, ErrorCode::kSegmentReclaimed) && !has_error(data, ErrorCode::kConflict)) {
+    final_extents_.erase_file(handle);
+    if (!may_use_old_extents && !has_error(data, ErrorCode::kSegmentReclaimed) &&
+        !has_error(data, ErrorCode::kConflict)) {
       co_return data;
     }
     const TimePoint restart_time = runtime_.get_time() + restart_count * kRestartDelay;
@@ -88,6 +95,8 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
 }
 
 Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, Deadline deadline) {
+  if (final_extents_.has_file(handle))
+    co_return co_await final_extents_.map_range(handle, range, deadline);
   MappedRange mapped{.range = range};
   std::optional<uint64_t> rewrite_version;
   ExtentsByEnd extents;
@@ -104,6 +113,8 @@ Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, 
     }
     QFS_CO_ASSIGN_OR_RETURN(const proto::ExtentPage page,
                             co_await batcher_.fetch_page(std::move(query), deadline));
+    if (page.attributes().is_frozen() || page.attributes().is_immutable())
+      final_extents_.add_file(to_file_attributes(page.attributes()));
     if (rewrite_version != page.attributes().rewrite_version()) {
       if (rewrite_version) QFS_CO_RETURN_IF_ERROR(apply_extent_update(page, extents));
       rewrite_version = page.attributes().rewrite_version();

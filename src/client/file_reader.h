@@ -9,6 +9,8 @@
 
 namespace quorumfs {
 
+class FinalExtentCache;
+
 // A range of one version of a file.
 struct MappedRange {
   // Trimmed to `file_size`.
@@ -22,7 +24,7 @@ struct MappedRange {
 class FileReader {
  public:
   FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             const ClientOptions& options);
+             FinalExtentCache& final_extents, const ClientOptions& options);
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
                                  std::vector<FileExtent>* extents);
@@ -37,6 +39,7 @@ class FileReader {
 
   Runtime& runtime_;
   DataPath& data_path_;
+  FinalExtentCache& final_extents_;
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
   prometheus::Counter& read_bytes_counter_;

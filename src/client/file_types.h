@@ -44,13 +44,18 @@ struct FileAttributes {
   // A directory whose subtree may still have inodes of another volume.
   bool is_converting = false;
   // Until then a directory's entry, mode and owner cannot change, so a kernel may cache them. In
-  // the past for other types, and without ClientOptions::pins_directories.
+  // the past for other types, and without ClientOptions::pins_directories, except in published
+  // trees.
   TimePoint lease_expiry;
 
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_regular_file() const { return S_ISREG(mode); }
   bool is_symlink() const { return S_ISLNK(mode); }
   bool has_final_contents() const { return is_regular_file() && (is_frozen || is_immutable); }
+  // Whether the file is frozen, or can be by the time of its truncation.
+  bool may_need_recreation() const {
+    return is_regular_file() && (is_write_once || is_frozen) && !is_immutable;
+  }
   // See WriterRegistry.
   bool needs_writer_registration() const {
     return is_regular_file() && is_write_once && !has_final_contents();
@@ -69,7 +74,7 @@ struct InodeTemplate {
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t device_number = 0;
-  // Client::create_file() then includes WriterRegistry::add_writer().
+  // Client::create_file() then calls WriterRegistry::add_writer(), if the result needs that.
   bool registers_writer = false;
 };
 
@@ -82,6 +87,8 @@ enum class CreateMode {
   kTruncate,
   // Empties the file and ends its generation: writes through other handles fail with kFileGone.
   kRecreate,
+  // Like kExclusive, but the file gets no name, as with O_TMPFILE. It needs a FileClaim.
+  kUnnamed,
 };
 
 enum class RenameMode { kReplace, kNoReplace };

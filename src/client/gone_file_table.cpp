@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/unlinked_file.h"
+
 namespace quorumfs {
 namespace {
 constexpr size_t kMaxHandleCount = 65536;
@@ -56,7 +58,8 @@ Task<Result<void>> GoneFileTable::query_generation(UncheckedWrite& write, Deadli
     queried_writes.clear();
     for (int i = 0; i < std::min(response.attributes_size(), request.inode_ids_size()); ++i) {
       const proto::InodeAttributes& inode = response.attributes(i);
-      if (inode.link_count() == 0 || inode.generation() != handles[i].generation) {
+      if (is_gone_for_client(inode, session_.get_client_id()) ||
+          inode.generation() != handles[i].generation) {
         record_file_gone(handles[i]);
       }
     }

@@ -1,6 +1,6 @@
 # libquorumfs.so exports only the namespace quorumfs::api.
-add_library(quorumfs_shared SHARED file.cpp file_system.cpp session.cpp session_registry.cpp
-            volumes.cpp)
+add_library(quorumfs_shared SHARED file.cpp file_system.cpp open_file.cpp session.cpp
+            session_registry.cpp volumes.cpp)
 add_library(quorumfs::quorumfs ALIAS quorumfs_shared)
 set_target_properties(quorumfs_shared PROPERTIES
   OUTPUT_NAME quorumfs EXPORT_NAME quorumfs VERSION ${PROJECT_VERSION} SOVERSION 0

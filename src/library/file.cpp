@@ -2,7 +2,7 @@
 
 #include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
-#include "library/session.h"
+#include "library/open_file.h"
 #include "quorumfs/file_system.h"
 
 namespace quorumfs::api {
@@ -10,7 +10,7 @@ namespace {
 
 static_assert(kMaxTransferBytes == kMaxWriteLength);
 
-uint64_t write_data(detail::Session& session, FileHandle handle, uint64_t offset,
+uint64_t write_data(detail::OpenFile& file, FileHandle handle, uint64_t offset,
                     std::string_view data) {
   if (data.size() > kMaxTransferBytes) {
     detail::throw_error(
@@ -19,8 +19,7 @@ uint64_t write_data(detail::Session& session, FileHandle handle, uint64_t offset
   }
   // Late shards refer to the data after the write has returned, so it is copied.
   const Buffer buffer = Buffer::copy_from(data);
-  return session
-      .run_operation([&](Client& client) { return client.write_file(handle, offset, buffer); })
+  return file.run_change([&](Client& client) { return client.write_file(handle, offset, buffer); })
       .offset;
 }
 
@@ -32,18 +31,18 @@ Buffer read_data(detail::Session& session, FileHandle handle, uint64_t offset, s
 
 }  // namespace
 
-File::File(std::shared_ptr<detail::Session> session, uint64_t inode, uint64_t generation)
-    : session_(std::move(session)), inode_(inode), generation_(generation) {}
+File::File(std::shared_ptr<detail::OpenFile> open_file, uint64_t inode, uint64_t generation)
+    : open_file_(std::move(open_file)), inode_(inode), generation_(generation) {}
 
 void File::write(uint64_t offset, std::string_view data) const {
   if (offset >= kEndOfFileOffsetFlag) {
     detail::throw_error({ErrorCode::kFileTooLarge, fmt::format("offset {} is too large", offset)});
   }
-  write_data(*session_, {inode_, generation_}, offset, data);
+  write_data(*open_file_, {inode_, generation_}, offset, data);
 }
 
 uint64_t File::append(std::string_view data) const {
-  if (!data.empty()) return write_data(*session_, {inode_, generation_}, kAppendOffset, data);
+  if (!data.empty()) return write_data(*open_file_, {inode_, generation_}, kAppendOffset, data);
   const FileStatus status = get_status();
   if (status.link_count > 0) return status.size;
   detail::throw_error(
@@ -51,23 +50,26 @@ uint64_t File::append(std::string_view data) const {
 }
 
 size_t File::read(uint64_t offset, char* destination, size_t length) const {
-  return read_data(*session_, {inode_, generation_}, offset, length)
+  return read_data(open_file_->get_session(), {inode_, generation_}, offset, length)
       .get_view()
       .copy(destination, length);
 }
 
 std::string File::read(uint64_t offset, size_t length) const {
-  return std::string(read_data(*session_, {inode_, generation_}, offset, length).get_view());
+  return std::string(
+      read_data(open_file_->get_session(), {inode_, generation_}, offset, length).get_view());
 }
 
 void File::truncate(uint64_t size) const {
-  session_->run_operation(
+  open_file_->run_change(
       [&](Client& client) { return client.set_attributes({inode_, generation_}, {.size = size}); });
 }
 
 FileStatus File::get_status() const {
-  return detail::make_file_status(session_->run_operation(
+  return detail::make_file_status(open_file_->get_session().run_operation(
       [&](Client& client) { return client.get_attributes({inode_, generation_}); }));
 }
+
+void File::close() const { open_file_->close_writer(); }
 
 }  // namespace quorumfs::api

@@ -7,8 +7,10 @@
 
 #include "client/directory_reader.h"
 #include "client/path_resolution.h"
+#include "client/tree/tree_publication.h"
 #include "client/tree/tree_removal.h"
 #include "config/client_overrides.h"
+#include "library/open_file.h"
 #include "library/session.h"
 
 namespace quorumfs::api {
@@ -91,25 +93,18 @@ void repeat_while_replaced(const std::function<void()>& change_file) {
   }
 }
 
+void change_attributes(Session& session, const std::string& path, const AttributeChanges& changes) {
+  repeat_while_replaced([&] {
+    const FileHandle handle = get_attributes(session, path).handle;
+    session.run_operation([&](Client& client) { return client.set_attributes(handle, changes); });
+  });
+}
+
 FileHandle get_regular_file_handle(const FileAttributes& attributes, const std::string& path) {
   if (attributes.is_regular_file()) return attributes.handle;
   detail::throw_error(
       {attributes.is_directory() ? ErrorCode::kIsDirectory : ErrorCode::kInvalidArgument,
        fmt::format("{} is not a regular file", path)});
-}
-
-// What the copies of one File share.
-struct OpenFile {
-  std::shared_ptr<Session> session;
-  FileClaim claim;
-};
-
-// Claims the file that `lookup` returns.
-Task<Result<FileAttributes>> claim_result(Client& client, Task<Result<FileAttributes>> lookup,
-                                          FileClaim& claim) {
-  Result<FileAttributes> attributes = co_await lookup;
-  if (attributes) claim = client.claim_file(attributes->handle);
-  co_return attributes;
 }
 
 // A lookup takes no lock. A creation does if the existing file is in another partition.
@@ -118,15 +113,14 @@ Task<Result<FileAttributes>> open_or_create_file(Client& client, const EntryLoca
   if (if_exists == IfExists::kOpen) {
     client.prepare_for_writes();
     Result<FileAttributes> file = co_await client.look_up_entry(entry.directory_id, entry.name);
-    if (file ? !file->is_directory() : !has_error(file, ErrorCode::kNotFound)) co_return file;
+    if (file ? !file->is_directory() && !file->needs_writer_registration()
+             : !has_error(file, ErrorCode::kNotFound))
+      co_return file;
   }
+  InodeTemplate inode = make_inode_template(permissions);
+  inode.registers_writer = true;
   co_return co_await client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
-                                        make_inode_template(permissions));
-}
-
-// Returns a pointer to `session` that also owns `claim`.
-std::shared_ptr<Session> attach_claim(const std::shared_ptr<Session>& session, FileClaim claim) {
-  return {std::make_shared<OpenFile>(OpenFile{session, std::move(claim)}), session.get()};
+                                        inode);
 }
 
 }  // namespace
@@ -136,26 +130,27 @@ FileSystem::FileSystem(const std::string& config_path,
     : session_(Session::connect(detail::get_value_or_throw(load_config(config_path, overrides)))) {}
 
 File FileSystem::open_file(const std::string& path) const {
-  FileClaim claim;
+  auto file = std::make_shared<detail::OpenFile>(session_);
   const FileAttributes attributes = session_->run_operation([&](Client& client) {
-    return claim_result(client, resolve_path(client, path, FinalSymlink::kFollow), claim);
+    return file->open_result(client, resolve_path(client, path, FinalSymlink::kFollow),
+                             /*is_creation=*/false);
   });
   const FileHandle handle = get_regular_file_handle(attributes, path);
-  return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
+  return {std::move(file), handle.inode_id, handle.generation};
 }
 
 File FileSystem::create_file(const std::string& path, IfExists if_exists,
                              uint32_t permissions) const {
   std::string target_path = path;
   for (int symlink_count = 0; symlink_count <= kMaxSymlinkCount; ++symlink_count) {
-    FileClaim claim;
+    auto file = std::make_shared<detail::OpenFile>(session_);
     const auto create_entry = [&](Client& client,
                                   const EntryLocation& entry) -> Task<Result<FileAttributes>> {
       if (entry.requires_directory) {
         co_return make_error(ErrorCode::kIsDirectory, "a trailing slash requires a directory");
       }
-      co_return co_await claim_result(
-          client, open_or_create_file(client, entry, if_exists, permissions), claim);
+      co_return co_await file->open_result(
+          client, open_or_create_file(client, entry, if_exists, permissions), /*is_creation=*/true);
     };
     const FileAttributes attributes = run_on_entry(
         *session_, target_path,
@@ -163,7 +158,7 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
         create_entry);
     if (!attributes.is_symlink()) {
       const FileHandle handle = get_regular_file_handle(attributes, path);
-      return {attach_claim(session_, std::move(claim)), handle.inode_id, handle.generation};
+      return {std::move(file), handle.inode_id, handle.generation};
     }
     target_path = std::filesystem::path(target_path).parent_path() / attributes.symlink_target;
   }
@@ -200,12 +195,7 @@ FileStatus FileSystem::get_status(const std::string& path, bool follow_symlink) 
 }
 
 void FileSystem::set_permissions(const std::string& path, uint32_t permissions) const {
-  repeat_while_replaced([&] {
-    const FileHandle handle = get_attributes(*session_, path).handle;
-    session_->run_operation([&](Client& client) {
-      return client.set_attributes(handle, {.mode = permissions & 07777});
-    });
-  });
+  change_attributes(*session_, path, {.mode = permissions & 07777});
 }
 
 void FileSystem::create_directory(const std::string& path, uint32_t permissions) const {
@@ -279,6 +269,33 @@ void FileSystem::create_hard_link(const std::string& existing_path,
     create_link_entry(*session_, new_path, [&](Client& client, const EntryLocation& entry) {
       return client.create_hard_link(inode_id, entry.directory_id, entry.name);
     });
+  });
+}
+
+void FileSystem::set_write_once(const std::string& path, bool is_write_once) const {
+  change_attributes(*session_, path, {.is_write_once = is_write_once});
+}
+
+bool FileSystem::is_frozen(const std::string& path) const {
+  return get_attributes(*session_, path).is_frozen;
+}
+
+bool FileSystem::is_published(const std::string& path) const {
+  return get_attributes(*session_, path).is_immutable;
+}
+
+void FileSystem::publish_tree(const std::string& path, bool allow_shared_links) const {
+  const PublicationOptions options{.allows_shared_links = allow_shared_links};
+  session_->run_operation([&](Client& client) -> Task<Result<PublicationReport>> {
+    TreeWalk walk(client.get_runtime());
+    co_return co_await quorumfs::publish_tree(client, walk, path, options);
+  });
+}
+
+void FileSystem::unpublish_tree(const std::string& path) const {
+  session_->run_operation([&](Client& client) -> Task<Result<void>> {
+    TreeWalk walk(client.get_runtime());
+    co_return co_await quorumfs::unpublish_tree(client, walk, path);
   });
 }
 

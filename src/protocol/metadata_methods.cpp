@@ -39,6 +39,8 @@ std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& requ
                         request.set_extended_attribute().generation()};
     case Request::kSetFileLock:
       return FileHandle{request.set_file_lock().inode_id(), 0};
+    case Request::kUpdateWriters:
+      return FileHandle{request.update_writers().inode_id(), request.update_writers().generation()};
     default:
       return std::nullopt;
   }

@@ -48,6 +48,10 @@ Json describe_attributes(const FileAttributes& attributes) {
           {"inode", attributes.handle.inode_id},
           {"generation", attributes.handle.generation},
           {"is_buffered", attributes.is_buffered},
+          {"is_write_once", attributes.is_write_once},
+          {"is_frozen", attributes.is_frozen},
+          {"is_immutable", attributes.is_immutable},
+          {"allows_unlinked_writes", attributes.allows_unlinked_writes},
           {"mtime", format_timestamp(attributes.mtime_ns)},
           {"mtime_ns", attributes.mtime_ns},
           {"ctime_ns", attributes.ctime_ns}};

@@ -107,6 +107,7 @@ Result<FileAttributes> BackupSource::read_inode(InodeId inode_id) {
 
 Task<Result<std::vector<DirectoryEntry>>> BackupSource::read_entry_page(
     proto::ReadDirectoryRequest& request) {
+  request.set_is_for_removal(true);
   const auto read = [&](const PartitionTables& tables) {
     TimeSlice unlimited;
     return read_directory(tables, request, unlimited);

@@ -1,6 +1,7 @@
 #include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/mounted_inode.h"
+#include "client/immutable/writer_registry.h"
 #include "cluster/namespace_repair_state.h"
 
 namespace quorumfs {
@@ -99,9 +100,14 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
 Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
                                                      CopiedMetadata metadata,
                                                      ContentsWriter write_contents) {
-  const auto create = [&](const std::string& name) {
-    return client_.create_file(entry.directory_id, name, CreateMode::kExclusive,
-                               make_inode_template(metadata));
+  InodeTemplate inode = make_inode_template(metadata);
+  inode.registers_writer = true;
+  std::optional<FileHandle> write_once_file;
+  const auto create = [&](const std::string& name) -> Task<Result<FileAttributes>> {
+    Result<FileAttributes> file =
+        co_await client_.create_file(entry.directory_id, name, CreateMode::kExclusive, inode);
+    if (file && file->needs_writer_registration()) write_once_file = file->handle;
+    co_return file;
   };
   const auto initialize = [&](FileHandle handle) -> Task<Result<void>> {
     uint64_t written_end = 0;
@@ -118,7 +124,14 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
     }
     co_return co_await apply_metadata(handle, metadata);
   };
-  co_return co_await replace_entry(client_, entry, create, initialize);
+  Result<InodeId> result = co_await replace_entry(client_, entry, create, initialize);
+  if (write_once_file) {
+    WriterRegistry& writers = client_.get_writer_registry();
+    if (!result) writers.record_failed_write(*write_once_file);
+    writers.remove_writer(*write_once_file);
+    co_await writers.wait_for_release(*write_once_file);
+  }
+  co_return result;
 }
 
 Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry entry,

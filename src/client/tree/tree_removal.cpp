@@ -2,6 +2,8 @@
 
 #include <span>
 
+#include "client/attribute_conversion.h"
+#include "client/metadata_session.h"
 #include "client/overload_retry.h"
 #include "client/path_resolution.h"
 #include "io/runtime/concurrent_loop.h"
@@ -59,13 +61,43 @@ Task<Result<EntryList>> remove_page_files(Client& client, TreeWalk& walk,
   co_return remaining_entries;
 }
 
+// Advances `request`. A published directory refuses other listings during its removal.
+Task<Result<EntryList>> read_removal_page(Client& client, proto::ReadDirectoryRequest& request) {
+  const Deadline deadline = client.get_operation_deadline();
+  Result<proto::ReadDirectoryResponse> response = co_await client.get_metadata_session().send_query(
+      get_inode_partition(request.directory_id()), kReadDirectory, request, deadline);
+  if (has_error(response, ErrorCode::kNotFound)) co_return EntryList();
+  QFS_CO_RETURN_IF_ERROR(response);
+  EntryList entries = to_directory_page(std::move(*response)).entries;
+  if (!entries.empty()) request.set_start_after_name(entries.back().name);
+  co_return entries;
+}
+
+// Sets `is_removing` if the directory or its parent is published. Errors: kFileGone.
+Task<Result<void>> start_published_removal(Client& client, VisitedEntry& directory) {
+  const FileHandle handle{directory.entry.inode_id, 0};
+  if (directory.parent == nullptr || !directory.parent->is_published) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await client.get_attributes(handle));
+    if (!attributes.is_immutable) co_return {};
+  }
+  const AttributeChanges changes{.sets_removing = true};
+  QFS_CO_RETURN_IF_ERROR(co_await client.set_attributes(handle, changes));
+  directory.is_published = true;
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<void>> remove_directory_entries(
     Client& client, TreeWalk& walk, const VisitedEntry& directory,
     std::function<Task<Result<void>>(const VisitedEntry&)> remove_entry) {
-  const EntryPageReader read_page =
+  EntryPageReader read_page =
       make_page_reader(client, directory.path, DirectoryReader(directory.entry.inode_id));
+  proto::ReadDirectoryRequest request;
+  request.set_directory_id(directory.entry.inode_id);
+  request.set_is_for_removal(true);
+  if (directory.is_published) read_page = [&] { return read_removal_page(client, request); };
   const auto read_remaining_entries = [&]() -> Task<Result<EntryList>> {
     while (true) {
       QFS_CO_ASSIGN_OR_RETURN(EntryList page, co_await read_page());
@@ -79,16 +111,23 @@ Task<Result<void>> remove_directory_entries(
                                            read_remaining_entries);
 }
 
-Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited) {
+Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited,
+                               PublishedTrees published_trees) {
   if (visited.entry.is_volume_root) {
     co_return make_error(ErrorCode::kBusy, "{} is a volume; use `quorumfs volume delete`",
                          visited.path);
   }
   Result<void> result;
   if (S_ISDIR(visited.entry.file_type)) {
-    QFS_CO_RETURN_IF_ERROR(co_await remove_directory_entries(
-        client, walk, visited,
-        [&](const VisitedEntry& child) { return remove_tree(client, walk, child); }));
+    if (published_trees == PublishedTrees::kRemove) {
+      const Result<void> started = co_await start_published_removal(client, visited);
+      if (has_error(started, ErrorCode::kFileGone)) co_return Result<void>{};
+      QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, started));
+    }
+    QFS_CO_RETURN_IF_ERROR(
+        co_await remove_directory_entries(client, walk, visited, [&](const VisitedEntry& child) {
+          return remove_tree(client, walk, child, published_trees);
+        }));
     QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, visited));
     if (has_moved) co_return Result<void>{};
     result = co_await client.remove_directory(visited.directory_id, visited.entry.name);
@@ -116,6 +155,10 @@ Task<Result<void>> remove_path(Client& client, TreeWalk& walk, std::string path,
                           add_path_to_error(path, std::move(lookup)));
   if (attributes.is_directory() && !is_recursive) {
     co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", path);
+  }
+  if (attributes.is_directory() && attributes.is_immutable) {
+    co_return make_error(ErrorCode::kNotPermitted, "{} is published; use `quorumfs unpublish`",
+                         path);
   }
   if (!attributes.is_directory() && entry.requires_directory) {
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);

@@ -13,7 +13,10 @@ Task<Result<void>> remove_directory_entries(
     Client& client, TreeWalk& walk, const VisitedEntry& directory,
     std::function<Task<Result<void>>(const VisitedEntry&)> remove_entry);
 
-Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited);
+enum class PublishedTrees { kRefuse, kRemove };
+
+Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited,
+                               PublishedTrees published_trees = PublishedTrees::kRefuse);
 
 // Does not follow a final symlink. Errors: kIsDirectory without `is_recursive`.
 Task<Result<void>> remove_path(Client& client, TreeWalk& walk, std::string path, bool is_recursive);

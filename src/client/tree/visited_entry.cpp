@@ -7,6 +7,7 @@ namespace quorumfs {
 Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost) {
   for (const VisitedEntry* visited = &innermost; visited != nullptr; visited = visited->parent) {
     if (!S_ISDIR(visited->entry.file_type) || visited->directory_id == 0) continue;
+    if (visited->parent != nullptr && visited->parent->is_published) continue;
     const auto current = co_await client.look_up_entry(visited->directory_id, visited->entry.name);
     if (has_error(current, ErrorCode::kNotFound)) co_return true;
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited->path, current));

@@ -13,6 +13,8 @@ struct VisitedEntry {
   InodeId directory_id = 0;
   DirectoryEntry entry;
   std::string path;
+  // The directory is published, so its entries cannot move.
+  bool is_published = false;
 };
 
 // Returns true if a directory on the path of `innermost`, including itself, has moved or was

@@ -130,7 +130,7 @@ Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* wal
     const VisitedEntry directory{
         nullptr, entry.directory_id, {entry.name, volume_id, S_IFDIR}, path};
     const auto remove_child = [&](const VisitedEntry& child) {
-      return remove_tree(client, *walk, child);
+      return remove_tree(client, *walk, child, PublishedTrees::kRemove);
     };
     QFS_CO_RETURN_IF_ERROR(walk->get_result(
         co_await remove_directory_entries(client, *walk, directory, remove_child)));

@@ -83,6 +83,8 @@ bool SystemCall::is_running_io_uring() const {
 bool SystemCall::is_caching_without_mapping(InodeId inode_id) const {
   constexpr std::array kNumbers{SYS_sendfile, SYS_splice, SYS_copy_file_range, SYS_readahead,
                                 SYS_fadvise64};
+  // Web servers have sent their headers by then, and do not fall back to read(2).
+  if (number == SYS_sendfile && is_socket_descriptor(thread_id, arguments[0])) return false;
   // The call's pointer arguments can fault in a page of another file.
   return std::ranges::count(kNumbers, number) > 0 &&
          read_descriptor_state(thread_id, arguments[number == SYS_sendfile ? 1 : 0]).inode_id ==

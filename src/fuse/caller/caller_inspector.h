@@ -28,7 +28,8 @@ struct SystemCall {
   bool is_plain_write(uint64_t length) const;
   bool is_running_io_uring() const;
   // Returns whether it is known to fill the inode's page cache for another purpose than a mapping:
-  // sendfile(2), splice(2), copy_file_range(2), readahead(2) or posix_fadvise(2).
+  // sendfile(2) except to a socket, splice(2), copy_file_range(2), readahead(2) or
+  // posix_fadvise(2).
   bool is_caching_without_mapping(InodeId inode_id) const;
   bool operator==(const SystemCall&) const = default;
 

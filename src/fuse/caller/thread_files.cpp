@@ -56,6 +56,12 @@ DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};
 }
 
+bool is_socket_descriptor(pid_t thread_id, uint32_t descriptor) {
+  std::error_code error;
+  const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor);
+  return std::filesystem::read_symlink(path, error).native().starts_with("socket:");
+}
+
 std::vector<uint32_t> list_descriptors(pid_t thread_id, std::string_view path_prefix) {
   std::vector<uint32_t> descriptors;
   std::error_code error;

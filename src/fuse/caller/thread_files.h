@@ -36,6 +36,7 @@ struct DescriptorState {
   uint64_t offset = 0;
 };
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor);
+bool is_socket_descriptor(pid_t thread_id, uint32_t descriptor);
 std::vector<uint32_t> list_descriptors(pid_t thread_id, std::string_view path_prefix);
 
 struct SharedMapping {

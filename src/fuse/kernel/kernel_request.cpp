@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "client/immutable/writer_registry.h"
 #include "client/transient_error.h"
 #include "fuse/mount_context.h"
 
@@ -173,6 +174,8 @@ void KernelRequest::reply_error(const Error& error) {
   if (raw_request_ == nullptr) return;
   if (opcode_ == FUSE_WRITE) {
     context_.nodes.get_node(node_id_)->writes.truncation_filter.record_failed_write(caller_.pid);
+    context_.client.get_writer_registry().record_failed_write(
+        context_.nodes.get_node(node_id_)->handle);
   }
   if (opcode_ == FUSE_WRITE || write_origin_) {
     context_.failed_write_log.record_failure(get_origin(), error);

@@ -207,6 +207,8 @@ void KernelSession::receive_requests() {
     // libfuse 3.14 has no callback for FUSE_SYNCFS. Only block devices get a real FUSE_BMAP.
     uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
     if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
+    // It has none for FUSE_TMPFILE either, whose flags include O_TMPFILE.
+    if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
     fuse_session_process_buf(session_, &request);
     if (std::exchange(is_receive_buffer_shared_, false)) {
       receive_buffer_ = Buffer::allocate(receive_buffer_.size());

@@ -55,6 +55,7 @@ struct stat to_stat(const FileAttributes& attributes) {
 
 FileAttributes record_attributes(MountContext& context, MountNode& node,
                                  const FileAttributes& attributes, TimePoint request_time) {
+  context.frozen_files.detach_nodes_after_rollback();
   node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
   const FileAttributes& latest = node.kernel_attributes.get_latest();
   node.mode = latest.mode;
@@ -73,8 +74,10 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
     ++latest.link_count;
     selection.is_cacheable = false;
   }
-  const double cache_seconds = selection.is_cacheable && latest.ctime_ns == attributes.ctime_ns
-                                   ? get_cache_seconds(context, latest, request_time)
+  // FrozenFiles recreates a file only after a lookup. `latest` can be from another hard link.
+  const double cache_seconds = selection.is_cacheable && !attributes.may_need_recreation() &&
+                                       latest.ctime_ns == attributes.ctime_ns
+                                   ? get_cache_seconds(context, attributes, request_time)
                                    : 0;
   node.dentry.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,

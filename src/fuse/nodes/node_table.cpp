@@ -44,11 +44,23 @@ void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
   if (alias_entries_.erase(node_id) > 0) nodes_by_id_.erase(found);
   node->lookup_count -= std::min(count, node->lookup_count);
   if (node->lookup_count > 0) return;
-  erase_entry(*node);
+  detach_node(*node);
   nodes_by_id_.erase(node->node_id);
-  NodeList& nodes = nodes_by_handle_.at(node->handle);
-  nodes.erase(std::ranges::find(nodes, node));
-  if (nodes.empty()) nodes_by_handle_.erase(node->handle);
+}
+
+void NodeTable::detach_node(const MountNode& node) {
+  erase_entry(node);
+  NodeList& nodes = nodes_by_handle_[node.handle];
+  const auto position = std::ranges::find(nodes, node.node_id, &MountNode::node_id);
+  if (position != nodes.end()) nodes.erase(position);
+  if (nodes.empty()) nodes_by_handle_.erase(node.handle);
+}
+
+std::vector<std::shared_ptr<MountNode>> NodeTable::list_attached_nodes() const {
+  std::vector<std::shared_ptr<MountNode>> attached_nodes;
+  for (const auto& [handle, nodes] : nodes_by_handle_)
+    attached_nodes.insert(attached_nodes.end(), nodes.begin(), nodes.end());
+  return attached_nodes;
 }
 
 void NodeTable::set_entry(MountNode& node, EntryKey entry) {

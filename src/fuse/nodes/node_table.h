@@ -24,6 +24,10 @@ struct MappingState {
   PageAccessQueue accesses;
   SharedPages shared_pages;
   bool may_have_cached_pages = false;
+  // The file is frozen or published, and the kernel has its size and no older page.
+  bool has_final_pages = false;
+  // The node was made for one open with O_RDWR. See FrozenFiles.
+  bool has_private_pages = false;
   // The start of the last copy after which the kernel discards a page with other bytes.
   std::optional<TimePoint> unaligned_copy_time;
 };
@@ -51,6 +55,8 @@ struct MountNode {
   // As last reported to the kernel.
   uint32_t mode = 0;
   bool is_buffered = false;
+  // A restore or recovery may have made this frozen or published inode writable again.
+  bool precedes_rollback = false;
   std::string symlink_target;
   KernelAttributes kernel_attributes;
   DentryState dentry;
@@ -79,6 +85,8 @@ class NodeTable {
   std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
   // Returns another id of `node`, for one reply. The kernel makes a separate inode for it.
   fuse_ino_t add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry);
+  // Makes `node` reachable only by its id. The next lookup of its inode adds another node.
+  void detach_node(const MountNode& node);
   void remove_references(fuse_ino_t node_id, uint64_t count);
   void set_entry(MountNode& node, EntryKey entry);
 
@@ -93,6 +101,7 @@ class NodeTable {
   std::shared_ptr<MountNode> find_node(FileHandle handle, EntryKey entry) const;
   std::shared_ptr<MountNode> find_node_by_id(fuse_ino_t node_id) const;
   std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
+  std::vector<std::shared_ptr<MountNode>> list_attached_nodes() const;
   std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
   // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
   bool is_within(fuse_ino_t node_id, const MountNode& directory) const;

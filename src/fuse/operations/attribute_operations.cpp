@@ -17,9 +17,27 @@ namespace {
 constexpr uint64_t kUsageBlockBytes = 4096;
 // Bounds the repetitions of a change by path while other clients replace the file.
 constexpr int kMaxReplacementCount = 100;
-// FileAttributes::is_buffered. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
-constexpr std::string_view kBufferedAttributeName = "quorumfs.buffered";
 constexpr std::string_view kCapabilityAttributeName = "security.capability";
+
+// A flag of FileAttributes. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
+struct FlagAttribute {
+  std::string_view name;
+  bool FileAttributes::* value = nullptr;
+  // Null if the attribute is read-only.
+  std::optional<bool> AttributeChanges::* change = nullptr;
+};
+constexpr auto kFlagAttributes = std::to_array<FlagAttribute>(
+    {{"quorumfs.buffered", &FileAttributes::is_buffered, &AttributeChanges::is_buffered},
+     {"quorumfs.write_once", &FileAttributes::is_write_once, &AttributeChanges::is_write_once},
+     {"quorumfs.temporary_files", &FileAttributes::allows_unlinked_writes,
+      &AttributeChanges::allows_unlinked_writes},
+     {"quorumfs.frozen", &FileAttributes::is_frozen},
+     {"quorumfs.published", &FileAttributes::is_immutable}});
+
+const FlagAttribute* find_flag_attribute(std::string_view name) {
+  const auto* const found = std::ranges::find(kFlagAttributes, name, &FlagAttribute::name);
+  return found == kFlagAttributes.end() ? nullptr : found;
+}
 
 Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode& node) {
   MountContext& context = request.get_context();
@@ -87,7 +105,16 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
 void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
   MountContext& context = KernelSession::get_context(request);
   if (context.attribute_refresher.answer_own_request(request, "")) return;
-  // Only lseek(2) names its descriptor.
+  // A cached read that reaches the end of the file asks for the size, as lseek(2) does.
+  if (const MountNode& node = *context.nodes.get_node(node_id);
+      file != nullptr && node.mapping.has_final_pages) {
+    const FileAttributes& attributes = node.kernel_attributes.get_latest();
+    const struct stat status = to_stat(attributes);
+    fuse_reply_attr(request, &status,
+                    std::max(to_seconds(attributes.lease_expiry - context.get_time()), 0.0));
+    return;
+  }
+  // Otherwise only lseek(2) names its descriptor.
   if (file != nullptr)
     context.attribute_refresher.record_inode_lock(*context.nodes.get_node(node_id));
   const bool follows_lookup = context.node_selector.record_use(fuse_req_ctx(request)->pid, node_id);
@@ -118,6 +145,10 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   node->dentry.recent_lookup.reset();
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
+  if (changes.size == 0 && !has_descriptor) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await context.frozen_files.prepare_truncation(request.get_caller().pid, *node));
+  }
   Task<Result<FileAttributes>> change =
       apply_attribute_changes(request, *node, changes, has_descriptor);
   if (changes.size) change = run_truncation(context, *node, *changes.size, std::move(change));
@@ -240,10 +271,10 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
     co_await context.attribute_refresher.wait_for_refresh(*node);
     co_return co_await reply_to_capability_query(request, buffer_size);
   }
-  if (name == kBufferedAttributeName) {
+  if (const FlagAttribute* flag = find_flag_attribute(name)) {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                             co_await context.client.get_attributes(node->handle));
-    co_return reply_with_value(request, attributes.is_buffered ? "1" : "0", buffer_size);
+    co_return reply_with_value(request, attributes.*flag->value ? "1" : "0", buffer_size);
   }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   Result<std::string> result = co_await context.client.get_extended_attribute(node->handle, name);
@@ -271,25 +302,26 @@ KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_
   co_return reply_with_value(request, list, buffer_size);
 }
 
-KernelRequest::Handler change_buffering(KernelRequest& request, fuse_ino_t node_id,
-                                        std::string value) {
+KernelRequest::Handler change_flag(KernelRequest& request, fuse_ino_t node_id, FlagAttribute flag,
+                                   std::string value) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if (flag.change == nullptr)
+    co_return make_error(ErrorCode::kNotPermitted, "{} is read-only", flag.name);
   if ((value != "0" && value != "1") || !(S_ISREG(node->mode) || S_ISDIR(node->mode))) {
     co_return make_error(ErrorCode::kInvalidArgument,
-                         "{} must be 0 or 1, on a regular file or a directory",
-                         kBufferedAttributeName);
+                         "{} must be 0 or 1, on a regular file or a directory", flag.name);
   }
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await context.client.get_attributes(node->handle));
   // The kernel requires only write permission.
   if (const uid_t uid = request.get_caller().uid; uid != 0 && uid != attributes.uid) {
-    co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}",
-                         kBufferedAttributeName);
+    co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}", flag.name);
   }
-  const AttributeChanges changes{.is_buffered = value == "1"};
+  AttributeChanges changes;
+  changes.*flag.change = value == "1";
   QFS_CO_RETURN_IF_ERROR(co_await context.client.set_attributes(node->handle, changes));
-  node->is_buffered = value == "1";
+  node->is_buffered = changes.is_buffered.value_or(node->is_buffered);
   co_return request.reply_success();
 }
 
@@ -300,8 +332,8 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   // A program may set an attribute to mark the file as complete.
   co_await wait_for_buffered_writes(*node);
-  if (name == kBufferedAttributeName) {
-    co_return co_await change_buffering(request, node_id, value.value_or("0"));
+  if (const FlagAttribute* flag = find_flag_attribute(name)) {
+    co_return co_await change_flag(request, node_id, *flag, value.value_or("0"));
   }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;

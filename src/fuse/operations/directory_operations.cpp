@@ -86,6 +86,8 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
   const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
   const InodeId directory_id = context.nodes.get_inode_id(node_id);
   QFS_CO_ASSIGN_OR_RETURN(size_t index, seek_to_offset(context, directory_id, *directory, offset));
+  // The client may have evicted the flag, and would then take an unpublished directory for empty.
+  find_published_tree_cache(context, *context.nodes.get_node(node_id));
   QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index, kListing));
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');

@@ -1,6 +1,8 @@
 // Requests that find, add, remove or move directory entries.
 #include <cstdio>
 
+#include "client/immutable/published_tree_cache.h"
+#include "client/immutable/writer_registry.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/caller/rename_paths.h"
 #include "fuse/mount_context.h"
@@ -12,6 +14,7 @@ namespace {
 
 // A faster lookup was answered from a read lease, which can answer the getattr after it too.
 constexpr Duration kMinRequestDuration = 50us;
+constexpr Duration kMaxFreezeWaitTime = 1s;
 
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
                                                   const std::string& name,
@@ -20,6 +23,7 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
   NodeSelector& selector = context.node_selector;
   const NodeSelector::Lookup lookup{request.get_caller().pid, entry, attributes,
                                     context.get_time()};
+  if (const auto selection = context.frozen_files.select_private_node(lookup)) co_return *selection;
   if (const auto directory = context.directory_relocator.find_directory(lookup.thread_id);
       directory && directory->handle == attributes.handle) {
     co_return selector.offer_move(lookup, *directory);
@@ -54,6 +58,28 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
                                           : selector.select_node(lookup);
 }
 
+// close(2) does not wait for the freeze, but the next open on this mount should find it applied.
+Task<void> wait_for_freeze(MountContext& context, EntryKey entry) {
+  WriterRegistry& writers = context.client.get_writer_registry();
+  const std::shared_ptr<MountNode> node = context.nodes.find_node_at_entry(entry);
+  if (!node || !writers.has_pending_release(node->handle)) co_return;
+  co_await run_with_deadline(writers.wait_for_release(node->handle),
+                             context.get_time() + kMaxFreezeWaitTime);
+}
+
+// Only a published directory gives a result without attributes.
+Task<Result<PublishedEntry>> fetch_entry(MountContext& context, fuse_ino_t parent,
+                                         const std::string& name) {
+  const std::shared_ptr<MountNode> directory = context.nodes.get_node(parent);
+  if (PublishedTreeCache* cache = find_published_tree_cache(context, *directory)) {
+    co_return co_await cache->look_up_entry(directory->handle.inode_id, name);
+  }
+  co_await wait_for_freeze(context, {parent, name});
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
+                          co_await context.client.look_up_entry(directory->handle.inode_id, name));
+  co_return PublishedEntry{.attributes = std::move(attributes)};
+}
+
 KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
@@ -64,8 +90,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
     stale_open = context.stale_opens.extract(found);
   }
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
-                          co_await context.client.look_up_entry(directory_id, name));
+  QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, co_await fetch_entry(context, parent, name));
+  if (!found.attributes) {
+    const Duration timeout = std::max<Duration>(found.expiry_time - context.get_time(), 0s);
+    co_return send_entry(request, {.ino = 0, .entry_timeout = to_seconds(timeout)});
+  }
+  FileAttributes& attributes = *found.attributes;
   std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle);
   if (node && !node->write_buffer.expired()) {
     co_await wait_for_buffered_writes(*node);
@@ -90,7 +120,10 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
   node->dentry.recent_lookup.reset();
-  if (node->open_count == 0 && context.get_time() - request_time >= kMinRequestDuration) {
+  context.frozen_files.record_lookup({request.get_caller().pid, {parent, name}, attributes},
+                                     entry.ino);
+  if ((node->open_count == 0 || node->mapping.has_final_pages) &&
+      context.get_time() - request_time >= kMinRequestDuration) {
     remember_lookup(request, *node);
   }
   co_return send_entry(request, entry);
@@ -171,8 +204,13 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
 
 KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node =
+      context.node_selector.find_last_node(request.get_caller().pid, {parent, name});
+  const InodeId kept_inode_id = node && node->writer_count > 0 ? node->handle.inode_id : 0;
   co_return co_await remove_link(
-      request, parent, name, context.client.remove_file(context.nodes.get_inode_id(parent), name));
+      request, parent, name,
+      context.client.remove_file(context.nodes.get_inode_id(parent), name, /*expected_inode_id=*/0,
+                                 kept_inode_id));
 }
 
 KernelRequest::Handler handle_rmdir(KernelRequest& request, fuse_ino_t parent, std::string name) {
@@ -202,6 +240,15 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
 }
 
 }  // namespace
+
+PublishedTreeCache* find_published_tree_cache(MountContext& context, const MountNode& directory) {
+  context.frozen_files.detach_nodes_after_rollback();
+  const FileAttributes& attributes = directory.kernel_attributes.get_latest();
+  if (!attributes.is_immutable || directory.precedes_rollback) return nullptr;
+  PublishedTreeCache& cache = context.client.get_published_tree_cache();
+  cache.add_directory(attributes);
+  return &cache;
+}
 
 void register_entry_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = handle_lookup;

@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <sys/syscall.h>
 
+#include "client/immutable/writer_registry.h"
 #include "client/lock_manager.h"
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
@@ -43,8 +44,9 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
     page_read.emplace(node->mapping.accesses, PageAccessQueue::Kind::kPageRead,
                       Range{static_cast<uint64_t>(offset), offset + length});
-    const SystemCall call =
-        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    SystemCall call;
+    if (!node->mapping.has_final_pages)
+      call = co_await context.caller_inspector.read_system_call(request.get_caller().pid);
     const bool is_kernel_copy =
         call.number == SYS_copy_file_range && context.open_files.at(file.fh).is_kernel_copy_source;
     if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
@@ -310,6 +312,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
     if (const Result<void> result = group->get_result(); !result) {
       if (split.written_offset == write.offset) co_return Failure(result.error());
       context.failed_write_log.record_failure(request.get_origin(), result.error());
+      context.client.get_writer_registry().record_failed_write(node->handle);
       co_return split.written_offset - write.offset;
     }
   }
@@ -434,7 +437,9 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
     }
   }
   request.set_end_offset(range.end);
-  QFS_CO_RETURN_IF_ERROR(co_await write_atomically(request, write));
+  const Result<void> result = co_await request.run_attempts<write_atomically>(write);
+  if (!result) context.client.get_writer_registry().record_failed_write(node->handle);
+  QFS_CO_RETURN_IF_ERROR(result);
   co_return co_await reply_to_write(request, write, write.data.size());
 }
 

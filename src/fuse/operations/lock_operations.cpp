@@ -93,6 +93,7 @@ Task<Result<void>> discard_mapped_pages(KernelRequest& request, std::shared_ptr<
 
 // Makes the kernel's size and pages include the changes of the lock's earlier holders.
 Task<Result<void>> refresh_kernel_caches(KernelRequest& request, std::shared_ptr<MountNode> node) {
+  if (node->mapping.has_final_pages) co_return {};
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
   if (const Result<FileAttributes> attributes =

@@ -1,6 +1,7 @@
 // Requests that open, create and close regular files.
 #include <fcntl.h>
 
+#include "client/immutable/writer_registry.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 
@@ -13,35 +14,68 @@ constexpr int kMaxCreateAttemptCount = 100;
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
+// One count of the WriterRegistry, from the start of an open until its OpenFile takes it over.
+class PendingWriter {
+ public:
+  explicit PendingWriter(Client& client) : writers_(client.get_writer_registry()) {}
+  PendingWriter(const PendingWriter&) = delete;
+  ~PendingWriter() {
+    if (handle_) writers_.remove_writer(*handle_);
+  }
+
+  // Call it after WriterRegistry::add_writer().
+  Task<Result<bool>> ensure_registration(FileHandle handle) {
+    handle_ = handle;
+    return writers_.ensure_registration(handle);
+  }
+  bool take_count() { return std::exchange(handle_, {}).has_value(); }
+
+ private:
+  WriterRegistry& writers_;
+  std::optional<FileHandle> handle_;
+};
+
+// A write that a frozen or published file refuses must fail at once.
+bool may_buffer_writes(const MountContext& context, const MountNode& node) {
+  const FileAttributes& attributes = node.kernel_attributes.get_latest();
+  if (attributes.has_final_contents()) return false;
+  if (attributes.is_write_once)
+    return context.client.get_writer_registry().is_registered(node.handle);
+  return context.options.is_writeback || node.is_buffered;
+}
+
 // Sets the fields of `file` for the reply that the caller sends next.
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
-                   fuse_file_info& file, std::shared_ptr<void> watch,
+                   fuse_file_info& file, PendingWriter& writer, std::shared_ptr<void> watch,
                    std::shared_ptr<void> mount_reference) {
   MountContext& context = request.get_context();
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node,
                      .origin = origin,
+                     .is_registered_writer = writer.take_count(),
                      .watch = std::move(watch),
                      .mount_reference = std::move(mount_reference)};
   if ((file.flags & O_ACCMODE) == O_RDWR) {
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
   }
-  if (is_readable(file.flags)) {
+  const FileAttributes& attributes = node->kernel_attributes.get_latest();
+  if (is_readable(file.flags) || attributes.allows_unlinked_writes || attributes.link_count == 0) {
     open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) {
     ++node->writer_count;
     context.client.prepare_for_writes();
   }
-  if (is_writable(file.flags) && (context.options.is_writeback || node->is_buffered) &&
+  if (is_writable(file.flags) && may_buffer_writes(context, *node) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
     open_file.write_buffer = node->write_buffer.lock();
     // A failure is final only for the handles that were open when it happened.
     if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
       node->write_buffer = open_file.write_buffer = std::make_shared<WriteBuffer>(
           context.client, context.options, context.write_buffer_memory, node->handle,
-          [&context, origin](const Error& error) {
+          [&context, origin, handle = node->handle](const Error& error) {
+            context.client.get_writer_registry().record_failed_write(handle);
             context.failed_write_log.record_failure(origin, error);
           });
     }
@@ -49,10 +83,10 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
-  file.direct_io = 1;
+  file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages;
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
-  context.session.allow_parallel_writes_in_next_reply();
+  if (file.direct_io) context.session.allow_parallel_writes_in_next_reply();
 }
 
 void remove_open_file(MountContext& context, uint64_t open_handle) {
@@ -80,6 +114,19 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
   co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
 }
 
+Task<Result<void>> register_writer(MountContext& context, MountNode& node, PendingWriter& writer) {
+  context.client.get_writer_registry().add_writer(node.handle);
+  QFS_CO_ASSIGN_OR_RETURN(const bool is_registered,
+                          co_await writer.ensure_registration(node.handle));
+  if (is_registered) co_return {};
+  // The file has probably frozen since its lookup.
+  const TimePoint request_time = context.get_time();
+  const Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
+  if (attributes) record_attributes(context, node, *attributes, request_time);
+  if (is_transient_failure(attributes)) co_return Failure(attributes.error());
+  co_return {};
+}
+
 // The kernel has just fetched the attributes, and follows O_TRUNC with a setattr.
 KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
                                    fuse_file_info file) {
@@ -88,6 +135,19 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   // The kernel's inode of an alias has its own size and pages. The next lookup gives the node's id.
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
+  }
+  PendingWriter writer(context.client);
+  if (is_writable(file.flags) && node->kernel_attributes.get_latest().needs_writer_registration()) {
+    QFS_CO_RETURN_IF_ERROR(co_await register_writer(context, *node, writer));
+  }
+  QFS_CO_ASSIGN_OR_RETURN(
+      const bool has_final_contents,
+      co_await context.frozen_files.prepare_open(request.get_caller().pid, node, file.flags));
+  if (has_final_contents) {
+    file.keep_cache = 1;
+    add_open_file(request, node, file, writer, /*watch=*/nullptr, /*mount_reference=*/nullptr);
+    fuse_reply_open(request.get_raw_request(), &file);
+    co_return Result<void>{};
   }
   const std::shared_ptr<void> mount_reference =
       co_await context.session.get_clone().acquire_reference(request.get_caller().pid);
@@ -108,7 +168,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   }
   // Pages cannot be written after the last writer's release has cleared their recorded contents.
   if (node->writer_count == 0) file.keep_cache = 0;
-  add_open_file(request, node, file, std::move(watch), mount_reference);
+  add_open_file(request, node, file, writer, std::move(watch), mount_reference);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
@@ -136,17 +196,38 @@ Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId 
   if (!file.is_regular_file() || !is_open_certainly_permitted(request.get_caller(), file, flags)) {
     co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
   }
-  if ((flags & O_TRUNC) == 0) co_return file;
-  co_return co_await truncate_on_open(request, file.handle);
+  MountContext& context = request.get_context();
+  if ((flags & O_TRUNC) == 0) {
+    if (!file.has_final_contents()) co_return file;
+    if ((flags & O_ACCMODE) == O_RDWR)
+      context.frozen_files.request_private_node(request.get_caller().pid, file.handle);
+    co_return make_error(ErrorCode::kFileGone, "a frozen file appeared after the lookup");
+  }
+  if (!file.may_need_recreation()) co_return co_await truncate_on_open(request, file.handle);
+  QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await context.frozen_files.recreate_file(
+                                                       request.get_caller().pid, file.handle, {}));
+  co_return co_await truncate_on_open(request, handle);
 }
 
+// It includes WriterRegistry::add_writer(), if `flags` and the result need that.
 Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
                                                  const std::string& name, mode_t mode, int flags) {
+  Client& client = request.get_context().client;
+  InodeTemplate inode = make_inode_template(request, mode);
+  inode.registers_writer = is_writable(flags);
+  // KernelSession delivers FUSE_TMPFILE as FUSE_CREATE.
+  if ((flags & O_TMPFILE) == O_TMPFILE) {
+    const std::string absent_name = fmt::format("{:016x}", client.get_runtime().get_random());
+    co_return co_await client.create_file(directory_id, absent_name, CreateMode::kUnnamed, inode);
+  }
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    Result<FileAttributes> file = co_await request.get_context().client.create_file(
-        directory_id, name, CreateMode::kExclusive, make_inode_template(request, mode));
+    Result<FileAttributes> file =
+        co_await client.create_file(directory_id, name, CreateMode::kExclusive, inode);
     if (!has_error(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL)) co_return file;
     file = co_await open_existing_file(request, directory_id, name, flags);
+    if (file && is_writable(flags) && file->needs_writer_registration())
+      client.get_writer_registry().add_writer(file->handle);
+    request.get_context().frozen_files.end_recreation(request.get_caller().pid);
     if (!has_error(file, ErrorCode::kNotFound)) co_return file;
   }
   co_return make_error(ErrorCode::kFileGone, "the entry changed in each of {} attempts",
@@ -163,6 +244,11 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags));
+  PendingWriter writer(context.client);
+  if (is_writable(file.flags) && attributes.needs_writer_registration()) {
+    // Without a registration, the handle's writes are not buffered.
+    std::ignore = co_await writer.ensure_registration(attributes.handle);
+  }
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
     auto watched = co_await context.open_file_updater.watch_file(attributes);
@@ -175,7 +261,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   // An update may otherwise reach the kernel before the creator applies this reply.
   if (watch) prepare_unconditional_reply(request, *node);
-  add_open_file(request, node, file, std::move(watch), mount_reference);
+  add_open_file(request, node, file, writer, std::move(watch), mount_reference);
   node->creator_thread_id = request.get_caller().pid;
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};
@@ -231,6 +317,8 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   }
   if (open_file.write_buffer || !unlocks.empty())
     co_await wait_for_buffered_writes(*open_file.node);
+  if (open_file.is_registered_writer)
+    context.client.get_writer_registry().remove_writer(open_file.node->handle);
   const auto lock_owners = open_file.node->lock_owners;
   for (const auto& [key, open_handle] : lock_owners) {
     if (open_handle != file.fh) continue;

@@ -133,6 +133,7 @@ class PartitionCheck {
   Task<Result<void>> read_entries(InodeId directory_id, NamespaceCheck::DirectoryVolume volume) {
     proto::ReadDirectoryRequest request;
     request.set_directory_id(directory_id);
+    request.set_is_for_removal(true);
     while (true) {
       const auto page =
           co_await query_partition(group_client_, partition_id_, kReadDirectory, request);

@@ -1,6 +1,7 @@
 #include "metadata/operations/cleanup_operations.h"
 
 #include "metadata/state/inode_update.h"
+#include "metadata/transactions/transaction_steps.h"
 
 namespace quorumfs {
 namespace {
@@ -43,6 +44,13 @@ void delete_unclaimed_files(PartitionTables& tables, const proto::DeleteUnclaime
   for (const InodeId inode_id : command.inode_ids()) {
     InodeUpdate file(tables, inode_id);
     if (!file.exists() || !tables.retained_files.is_unclaimed(file.get_record())) continue;
+    if (file.get_record().is_linkable() &&
+        tables.key_locks.find_lock(make_inode_lock_key(inode_id)) != nullptr) {
+      // A prepared link needs the inode, so its retention starts again.
+      tables.retained_files.erase_file(file.get_record());
+      tables.retained_files.add_file(file.get_record(), file.get_attributes().ctime_ns());
+      continue;
+    }
     delete_retained_file(tables, file);
     statistics.set_unclaimed_deletion_count(statistics.unclaimed_deletion_count() + 1);
     if (statistics.extent_count() + kMaxRemovedExtentCount <= initial_extent_count) return;

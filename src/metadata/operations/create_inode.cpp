@@ -2,6 +2,7 @@
 
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
+#include "metadata/operations/update_writers.h"
 #include "metadata/transactions/transaction_steps.h"
 #include "protocol/metadata_methods.h"
 
@@ -18,6 +19,7 @@ MutationTargets list_creation_targets(const proto::MutationRequest& request) {
                                  creation.existing_file_action() == proto::EXISTING_FILE_RECREATE,
       .adds_records = true};
   if (creation.creates_volume()) targets.set_administers_volume();
+  if (creation.is_unnamed()) targets.required_feature = &kTemporaryFileFeature;
   return targets;
 }
 
@@ -34,6 +36,10 @@ Result<void> validate_creation(const proto::MutationRequest& request) {
       (creation.existing_file_action() != proto::EXISTING_FILE_FAIL && !S_ISREG(mode))) {
     return make_argument_error("invalid existing_file_action={} with mode={:o}",
                                static_cast<int>(creation.existing_file_action()), mode);
+  }
+  if (creation.is_unnamed() &&
+      (!S_ISREG(mode) || creation.existing_file_action() != proto::EXISTING_FILE_FAIL)) {
+    return make_argument_error("is_unnamed requires the exclusive creation of a regular file");
   }
   const std::string& target = creation.symlink_target();
   if (target.size() > kMaxSymlinkLength) {
@@ -66,8 +72,14 @@ Step make_new_inode_step(const proto::Transaction& transaction,
   attributes.set_device(creation.device());
   attributes.set_symlink_target(creation.symlink_target());
   attributes.set_size(creation.symlink_target().size());
-  attributes.set_is_buffered(parent.is_buffered() && (is_directory || S_ISREG(creation.mode())));
   attributes.set_volume_id(parent.volume_id());
+  if (is_directory || S_ISREG(creation.mode())) copy_inherited_flags(parent, attributes);
+  if (creation.is_unnamed()) {
+    // Its transaction then ends in this command, so no abort meets a retained file.
+    step.set_partition_id(get_inode_partition(creation.directory_id()));
+    attributes.set_link_count(0);
+    attributes.set_owner_client_id(transaction.request().session().client_id());
+  }
   return step;
 }
 
@@ -92,29 +104,27 @@ NextStep plan_creation(const proto::Transaction& transaction) {
 
 void add_created_entry(proto::Transaction& transaction) {
   const Step& inode_step = *transaction.steps().rbegin();
-  if (inode_step.kind() != Step::NEW_INODE) return;
+  if (inode_step.kind() != Step::NEW_INODE || transaction.request().create_inode().is_unnamed())
+    return;
   link_entry(*transaction.mutable_steps(0), inode_step.attributes());
   if (transaction.request().create_inode().creates_volume()) {
     transaction.mutable_steps(1)->mutable_catalog_change()->set_volume_id(inode_step.inode_id());
   }
 }
 
-void recreate_file(const Mutation& mutation, InodeUpdate& file) {
-  if (mutation.log_revision >= LogRevision::kRelease04) file.retain_generation(mutation.time_ns);
-  file.resize_file(0, mutation.time_ns);
-  proto::InodeAttributes& attributes = file.change_attributes(mutation.time_ns);
-  attributes.set_generation(
-      std::max(attributes.generation(), file.get_tables().header.generation_floor()) + 1);
-}
-
 Result<proto::MutationResponse> open_existing_inode(const Mutation& mutation, InodeUpdate& inode) {
   const auto action = mutation.request.create_inode().existing_file_action();
   const bool is_regular_file = S_ISREG(inode.get_attributes().mode());
-  if (is_regular_file && action == proto::EXISTING_FILE_RECREATE) recreate_file(mutation, inode);
-  if (is_regular_file && action == proto::EXISTING_FILE_TRUNCATE) {
+  const bool truncates_file = is_regular_file && action == proto::EXISTING_FILE_TRUNCATE;
+  if ((is_regular_file && action == proto::EXISTING_FILE_RECREATE) ||
+      (truncates_file && inode.get_attributes().is_frozen())) {
+    if (mutation.log_revision >= LogRevision::kRelease04) inode.retain_generation(mutation.time_ns);
+    inode.start_generation(mutation.time_ns);
+  } else if (truncates_file) {
     inode.resize_file(0, mutation.time_ns);
     inode.notify_watchers(mutation.request);
   }
+  if (mutation.request.create_inode().registers_writer()) register_writer(mutation, inode);
   return make_attributes_response(inode);
 }
 

@@ -39,6 +39,11 @@ Result<void> authorize_link(const Mutation&, const InodeUpdate& inode) {
 
 Result<proto::MutationResponse> add_link(const Mutation& mutation, InodeUpdate& inode) {
   proto::InodeAttributes& attributes = inode.change_attributes(mutation.time_ns);
+  if (inode.get_record().is_linkable()) {
+    inode.get_tables().retained_files.erase_file(inode.get_record());
+    inode.change_internal_state().clear_is_linkable();
+    attributes.clear_owner_client_id();
+  }
   attributes.set_link_count(attributes.link_count() + 1);
   return make_attributes_response(inode);
 }

@@ -1,6 +1,8 @@
 #include "metadata/operations/operation.h"
 
+#include "metadata/operations/immutability.h"
 #include "metadata/operations/request_validation.h"
+#include "metadata/operations/update_writers.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -29,7 +31,8 @@ Result<void> check_required_locks(const Request& request, FileHandle handle,
       inode.get_tables().file_locks.has_required_locks(handle.inode_id, request)) {
     return {};
   }
-  QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), handle.inode_id, handle.generation));
+  QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), handle.inode_id, handle.generation,
+                                     request.session().client_id()));
   QFS_RETURN_IF_ERROR(check_regular_file(inode.get_record()));
   return make_error(
       ErrorCode::kLockLost,
@@ -66,6 +69,8 @@ const Operation& get_operation(const Request& request) {
       return kConvertEntryOperation;
     case Request::kSetQuota:
       return kSetQuotaOperation;
+    case Request::kUpdateWriters:
+      return kUpdateWritersOperation;
     default:
       return kEmptyOperation;
   }
@@ -110,6 +115,7 @@ bool needs_transaction(PartitionTables& tables, const Request& request,
 
 Result<void> authorize_change(const Operation& operation, const Mutation& mutation,
                               const InodeUpdate& inode) {
+  QFS_RETURN_IF_ERROR(check_inode_mutable(operation, mutation.request, inode));
   if (operation.authorize_change == nullptr) return {};
   return operation.authorize_change(mutation, inode);
 }
@@ -128,8 +134,10 @@ Result<proto::MutationResponse> apply_to_inode(PartitionTables& tables, const Mu
   InodeUpdate inode(tables, handle->inode_id);
   QFS_RETURN_IF_ERROR(check_required_locks(mutation.request, *handle, inode));
   if (targets.changed_file) {
-    QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), handle->inode_id, handle->generation));
+    QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), handle->inode_id, handle->generation,
+                                       mutation.request.session().client_id()));
     QFS_RETURN_IF_ERROR(authorize_change(operation, mutation, inode));
+    if (changes_contents(mutation.request)) record_last_change(mutation, inode);
   }
   return operation.apply_change(mutation, inode);
 }

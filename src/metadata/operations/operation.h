@@ -90,6 +90,7 @@ extern const Operation kSetExtendedAttributeOperation;
 extern const Operation kSetFileLockOperation;
 extern const Operation kConvertEntryOperation;
 extern const Operation kSetQuotaOperation;
+extern const Operation kUpdateWritersOperation;
 
 // An AbortMutation and an unknown operation have no stages.
 const Operation& get_operation(const proto::MutationRequest& request);

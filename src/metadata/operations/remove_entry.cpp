@@ -66,6 +66,11 @@ Result<void> authorize_removal(const Mutation& mutation, const InodeUpdate& inod
 Result<proto::MutationResponse> drop_link(const Mutation& mutation, InodeUpdate& inode) {
   proto::InodeAttributes& attributes = inode.change_attributes(mutation.time_ns);
   attributes.set_link_count(S_ISDIR(attributes.mode()) ? 0 : attributes.link_count() - 1);
+  if (attributes.link_count() == 0 && S_ISREG(attributes.mode()) &&
+      attributes.allows_unlinked_writes() &&
+      mutation.request.remove_entry().kept_inode_id() == attributes.inode_id()) {
+    attributes.set_owner_client_id(mutation.request.session().client_id());
+  }
   proto::MutationResponse response = make_attributes_response(inode);
   if (attributes.link_count() > 0) return response;
   if (S_ISREG(attributes.mode()) &&

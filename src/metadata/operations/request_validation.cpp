@@ -49,18 +49,6 @@ Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId
                                  kMaxSwapExtentCount);
 }
 
-Result<void> validate_name(std::string_view name) {
-  if (name.size() > kMaxNameLength) {
-    return make_error(ErrorCode::kNameTooLong, "a name has {} bytes, the limit is {}", name.size(),
-                      kMaxNameLength);
-  }
-  if (name.empty() || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
-    return make_argument_error("invalid name \"{}\"", absl::CHexEscape(std::string(name)));
-  }
-  return {};
-}
-
 Result<void> validate_file_lock(const proto::FileLock& lock) {
   if (proto::LockType_IsValid(lock.type()) && lock.begin() < lock.end()) return {};
   return make_argument_error("invalid lock: type={} begin={} end={}", static_cast<int>(lock.type()),

@@ -6,6 +6,7 @@
 #include "common/result.h"
 #include "metadata/state/extent_store.h"
 #include "proto/metadata.pb.h"
+#include "protocol/entry_name.h"
 
 namespace quorumfs {
 
@@ -20,7 +21,6 @@ Result<void> validate_extent(const proto::Extent& extent);
 Result<void> validate_sorted_extents(std::string_view field_name, const ExtentList& extents,
                                      int max_extent_count);
 Result<void> validate_swap(const proto::SwapExtentsRequest& request, PartitionId partition_id);
-Result<void> validate_name(std::string_view name);
 Result<void> validate_file_lock(const proto::FileLock& lock);
 // Fails unless the inode belongs to `partition_id`.
 Result<void> validate_partition(InodeId inode_id, PartitionId partition_id);

@@ -1,3 +1,4 @@
+#include "metadata/operations/immutability.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/transactions/transaction_steps.h"
@@ -7,7 +8,12 @@ namespace quorumfs {
 namespace {
 
 MutationTargets list_attribute_targets(const proto::MutationRequest& request) {
-  return {.changed_file = find_mutated_handle(request)};
+  const proto::SetAttributes& change = request.set_attributes();
+  MutationTargets targets{.changed_file = find_mutated_handle(request)};
+  if (change.has_is_write_once()) targets.required_feature = &kWriteOnceFeature;
+  if (change.has_allows_unlinked_writes()) targets.required_feature = &kTemporaryFileFeature;
+  if (publishes_inode(change)) targets.required_feature = &kPublishedTreeFeature;
+  return targets;
 }
 
 Result<void> validate_attributes(const proto::MutationRequest& request) {
@@ -38,8 +44,20 @@ Result<void> authorize_attributes(const Mutation& mutation, const InodeUpdate& i
   return request.has_size() ? check_regular_file(inode.get_record()) : Result<void>();
 }
 
+proto::MutationResponse publish_inode(const Mutation& mutation, InodeUpdate& inode) {
+  const bool sets_removing = mutation.request.set_attributes().sets_removing();
+  if (sets_removing || !inode.get_attributes().is_immutable()) {
+    proto::InodeAttributes& attributes = inode.change_attributes(mutation.time_ns);
+    attributes.set_is_immutable(true);
+    attributes.set_is_removing(sets_removing);
+    inode.change_internal_state().clear_writers();
+  }
+  return make_attributes_response(inode);
+}
+
 Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, InodeUpdate& inode) {
   const proto::SetAttributes& request = mutation.request.set_attributes();
+  if (publishes_inode(request)) return publish_inode(mutation, inode);
   const int64_t time_ns = mutation.time_ns;
   const bool is_file = !is_directory(inode.get_record());
   proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
@@ -51,6 +69,9 @@ Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, Inode
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_is_buffered()) attributes.set_is_buffered(request.is_buffered());
+  if (request.has_is_write_once()) attributes.set_is_write_once(request.is_write_once());
+  if (request.has_allows_unlinked_writes())
+    attributes.set_allows_unlinked_writes(request.allows_unlinked_writes());
   if (request.has_atime_ns()) attributes.set_atime_ns(request.atime_ns());
   if (request.has_mtime_ns()) attributes.set_mtime_ns(request.mtime_ns());
   if (request.sets_atime_to_now()) attributes.set_atime_ns(time_ns);

@@ -12,11 +12,16 @@ namespace {
 // A page of extents may end with the time slice only once it is this long.
 constexpr int kMinExtentPageLength = 256;
 
-Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id) {
+Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_id,
+                               bool is_for_removal = false) {
   QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
   proto::InodeRecord buffer;
   const proto::InodeRecord* directory = tables.inodes.find_inode(directory_id, buffer);
   QFS_RETURN_IF_ERROR(check_directory(directory, directory_id));
+  // A client would cache an absent name or a partial listing.
+  if (directory->attributes().is_removing() && !is_for_removal) {
+    return make_error(ErrorCode::kFileGone, "directory_id={} is being unpublished", directory_id);
+  }
   return directory->attributes().parent_id();
 }
 
@@ -151,11 +156,13 @@ Result<proto::ReadDirectoryResponse> read_directory(const PartitionTables& table
                                                     const proto::ReadDirectoryRequest& request,
                                                     TimeSlice& time_slice) {
   proto::ReadDirectoryResponse response;
-  QFS_ASSIGN_OR_RETURN(const InodeId parent_id, find_parent_id(tables, request.directory_id()));
+  QFS_ASSIGN_OR_RETURN(const InodeId parent_id,
+                       find_parent_id(tables, request.directory_id(), request.is_for_removal()));
   response.set_parent_id(parent_id);
   const int page_length = get_page_length(request.limit(), kMaxPageLength);
-  time_slice.scan(tables.store,
-                  keys::make_entry_key(request.directory_id(), request.start_after_name()) + '\0',
+  std::string start_key = keys::make_entry_key(request.directory_id(), request.start_after_name());
+  if (!request.includes_start_name()) start_key += '\0';
+  time_slice.scan(tables.store, start_key,
                   get_prefix_end(keys::make_entry_key(request.directory_id())),
                   [&](std::string_view key, std::string_view value) {
                     response.set_has_more(response.entries_size() == page_length);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/unlinked_file.h"
+
 namespace quorumfs {
 namespace {
 
@@ -41,10 +43,10 @@ Result<void> check_readable(const proto::InodeRecord* inode, InodeId inode_id,
   return {};
 }
 
-Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id,
-                            uint64_t generation) {
+Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation,
+                            uint64_t client_id) {
   QFS_RETURN_IF_ERROR(check_readable(inode, inode_id, generation));
-  if (inode->attributes().link_count() == 0) {
+  if (is_gone_for_client(inode->attributes(), client_id)) {
     return make_error(ErrorCode::kFileGone, "inode_id={} was deleted or replaced", inode_id);
   }
   return {};
@@ -129,7 +131,7 @@ bool InodeTable::is_known_gone(FileHandle handle) const {
            handle.inode_id < make_inode_id(partition_id_, header_.next_inode_counter());
   }
   return inode->attributes().generation() > handle.generation ||
-         inode->attributes().link_count() == 0;
+         (inode->attributes().link_count() == 0 && inode->attributes().owner_client_id() == 0);
 }
 
 void InodeTable::scan_inodes(InodeId start_id, TimeSlice& time_slice,

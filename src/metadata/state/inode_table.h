@@ -25,8 +25,9 @@ proto::InodeAttributes export_attributes(const proto::InodeRecord& inode);
 // Checks that `inode`, which is null if it is absent, has `generation`. 0 accepts any.
 // Errors: kFileGone.
 Result<void> check_readable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation);
-// Also refuses a file that is only retained for its readers.
-Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation);
+// Also refuses a file without links, unless `client_id` is its `owner_client_id`.
+Result<void> check_writable(const proto::InodeRecord* inode, InodeId inode_id, uint64_t generation,
+                            uint64_t client_id = 0);
 // Errors: kIsDirectory, kInvalidArgument.
 Result<void> check_regular_file(const proto::InodeRecord& inode);
 // Errors: kNotFound (`inode` is null), kNotDirectory.

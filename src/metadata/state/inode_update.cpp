@@ -101,6 +101,16 @@ void InodeUpdate::retain_generation(int64_t time_ns) {
   tables_.retained_files.add_file(retained, time_ns);
 }
 
+void InodeUpdate::start_generation(int64_t time_ns) {
+  resize_file(0, time_ns);
+  if (get_attributes().is_frozen()) clear_set_id_bits(time_ns);
+  proto::InodeAttributes& attributes = change_attributes(time_ns);
+  attributes.set_generation(std::max(attributes.generation(), tables_.header.generation_floor()) +
+                            1);
+  attributes.clear_is_frozen();
+  record_->clear_writers();
+}
+
 void InodeUpdate::delete_inode() {
   tables_.extent_map.clear_range(*record_, {0, UINT64_MAX});
   clear_file_hint();

@@ -54,6 +54,8 @@ class InodeUpdate {
                               uint32_t value_bytes, int64_t time_ns);
   // Moves the contents to a new inode that is retained for their readers, in constant time.
   void retain_generation(int64_t time_ns);
+  // Empties the file and raises its generation. The new one is not frozen and has no writers.
+  void start_generation(int64_t time_ns);
   // Deletes the inode with everything that belongs to it.
   void delete_inode();
 

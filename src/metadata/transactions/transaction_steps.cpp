@@ -1,7 +1,9 @@
 #include "metadata/transactions/transaction_steps.h"
 
 #include "metadata/lease_migration/write_lease_operations.h"
+#include "metadata/operations/immutability.h"
 #include "metadata/operations/operation.h"
+#include "metadata/operations/update_writers.h"
 
 namespace quorumfs {
 namespace {
@@ -59,7 +61,7 @@ Result<void> prepare_entry(const PartitionTables& tables, const proto::InodeReco
     return make_conflict_error(step.inode_id());
   step.mutable_attributes()->set_mode(directory->attributes().mode());
   step.mutable_attributes()->set_gid(directory->attributes().gid());
-  step.mutable_attributes()->set_is_buffered(directory->attributes().is_buffered());
+  copy_inherited_flags(directory->attributes(), *step.mutable_attributes());
   copy_volume_fields(directory->attributes(), step);
   if (!tables.store.get_record(get_step_key(step), *step.mutable_old_entry())) {
     step.clear_old_entry();
@@ -77,7 +79,12 @@ Result<void> prepare_inode_change(const Mutation& mutation, const MutationTarget
   if (!drops_link || !write_leases.has_blocked_lease(step.inode_id())) {
     QFS_RETURN_IF_ERROR(write_leases.check_not_leased(step.inode_id()));
   }
-  if (step.kind() == Step::ADD_LINK && !check_writable(inode.find_record(), step.inode_id(), 0)) {
+  // A file that has lost its last name never gets another.
+  const uint64_t linking_client_id = inode.exists() && inode.get_record().is_linkable()
+                                         ? mutation.request.session().client_id()
+                                         : 0;
+  if (step.kind() == Step::ADD_LINK &&
+      !check_writable(inode.find_record(), step.inode_id(), 0, linking_client_id)) {
     return make_error(ErrorCode::kNotFound, "inode_id={} was deleted", step.inode_id());
   }
   QFS_RETURN_IF_ERROR(check_readable(inode.find_record(), step.inode_id(), 0));
@@ -91,6 +98,15 @@ Result<void> prepare_inode_change(const Mutation& mutation, const MutationTarget
   return {};
 }
 
+void register_creator(const Mutation& mutation, InodeUpdate& inode) {
+  const proto::CreateInode& creation = mutation.request.create_inode();
+  if (creation.registers_writer()) register_writer(mutation, inode);
+  if (creation.is_unnamed()) {
+    inode.change_internal_state().set_is_linkable(true);
+    inode.get_tables().retained_files.add_file(inode.get_record(), mutation.time_ns);
+  }
+}
+
 Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
                           const MutationTargets& targets, Step& step) {
   if (step.kind() == Step::NEW_INODE) {
@@ -98,6 +114,7 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
     if (!creates_volume) QFS_RETURN_IF_ERROR(tables.quotas.check_creation(step.attributes()));
     InodeUpdate inode = InodeUpdate::create_inode(tables, step.attributes());
     step.set_inode_id(inode.get_inode_id());
+    register_creator(mutation, inode);
     step.mutable_attributes()->set_inode_id(step.inode_id());
     if (creates_volume) {
       inode.change_attributes(mutation.time_ns).set_volume_id(step.inode_id());
@@ -123,6 +140,8 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
   }
   if (step.kind() == Step::ENTRY) {
     QFS_RETURN_IF_ERROR(prepare_entry(tables, inode.find_record(), step));
+    QFS_RETURN_IF_ERROR(
+        check_entry_mutable(mutation.request, inode.get_attributes(), step.has_old_entry()));
     if (targets.unlinked_entries.empty()) return {};
     return tables.read_leases.check_not_leased(step.old_entry().inode_id());
   }
@@ -214,6 +233,12 @@ Result<void> check_entry_volume(const Step& entry_step, VolumeId volume_id) {
 Result<void> check_no_entry_locked(const PartitionTables& tables, InodeId directory_id) {
   if (!tables.key_locks.has_lock_with_prefix(keys::make_entry_key(directory_id))) return {};
   return make_conflict_error(directory_id);
+}
+
+void copy_inherited_flags(const proto::InodeAttributes& source, proto::InodeAttributes& target) {
+  target.set_is_buffered(source.is_buffered());
+  target.set_is_write_once(source.is_write_once());
+  target.set_allows_unlinked_writes(source.allows_unlinked_writes());
 }
 
 void link_entry(Step& entry_step, const proto::InodeAttributes& attributes) {

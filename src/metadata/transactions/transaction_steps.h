@@ -25,6 +25,8 @@ Result<void> check_entry_type(const proto::TransactionStep& entry_step, bool exp
 Result<void> check_entry_volume(const proto::TransactionStep& entry_step, VolumeId volume_id);
 // Errors: kConflict.
 Result<void> check_no_entry_locked(const PartitionTables& tables, InodeId directory_id);
+// Copies the flags that a directory passes on to new regular files and directories.
+void copy_inherited_flags(const proto::InodeAttributes& source, proto::InodeAttributes& target);
 // Makes the entry name the inode of `attributes` at the commit.
 void link_entry(proto::TransactionStep& entry_step, const proto::InodeAttributes& attributes);
 

@@ -18,6 +18,7 @@ from .file_workload import (
 )
 from .history import HistoryWriter
 from .idle_file_workload import run_idle_file_thread
+from .immutable_workload import ImmutableWorkload
 from .interfaces import FileSystem, Library, Mount, WritebackMount
 from .lock_workload import run_lock_thread
 from .path_workload import PathWorkload
@@ -79,6 +80,15 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
             file_system, recorder, root, client, options.client_count, interval, stop_event
         ),
     }
+    immutable_files = ImmutableWorkload(
+        file_system, recorder, root, client, options.client_count, stop_event
+    )
+    functions["renderer"] = lambda: immutable_files.run_renderer(20 * interval)
+    functions["viewer"] = lambda: immutable_files.run_reader(5 * interval)
+    if isinstance(file_system, Library):
+        functions["tree_publisher"] = functools.partial(
+            immutable_files.run_publisher, file_system, 25 * interval
+        )
     if options.mount:
         directory = options.mount / root
         functions |= {

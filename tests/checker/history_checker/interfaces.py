@@ -6,7 +6,7 @@ import os
 import random
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Literal, Protocol
+from typing import Any, BinaryIO, Literal, Protocol
 
 from . import system_calls
 
@@ -115,6 +115,9 @@ class MountFile:
         with contextlib.suppress(OSError):
             os.close(self._descriptor)
 
+    def is_frozen(self) -> bool:
+        return os.getxattr(self._descriptor, "quorumfs.frozen") == b"1"
+
     def _read_with_copy_file_range(self, length: int, offset: int) -> bytes:
         path = f"{self._path}.copy{random.getrandbits(64)}"
         target = os.open(path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, dir_fd=self._root_descriptor)
@@ -178,6 +181,18 @@ class Library:
     def open_file(self, path: str, mode: OpenMode) -> File:
         return LibraryFile(self.client.open(f"/{path}", mode))
 
+    def open_for_rendering(self, path: str) -> Any:
+        return self.client.open(f"/{path}", "wb")
+
+    def set_write_once(self, path: str) -> None:
+        self.client.set_write_once(f"/{path}")
+
+    def publish_tree(self, path: str) -> None:
+        self.client.publish(f"/{path}")
+
+    def unpublish_tree(self, path: str) -> None:
+        self.client.unpublish(f"/{path}")
+
     def recreate_file(self, path: str) -> None:
         self.client.recreate(f"/{path}").close()
 
@@ -212,6 +227,17 @@ class Mount:
     def open_file(self, path: str, mode: OpenMode) -> File:
         descriptor = os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root)
         return self._file_class(descriptor, self._root, path)
+
+    def open_for_rendering(self, path: str) -> BinaryIO:
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+        return open(os.open(path, flags, 0o644, dir_fd=self._root), "wb", buffering=0)
+
+    def open_unnamed_file(self, directory: str) -> BinaryIO:
+        flags = os.O_RDWR | os.O_TMPFILE
+        return open(os.open(directory, flags, 0o600, dir_fd=self._root), "r+b", buffering=0)
+
+    def set_write_once(self, path: str) -> None:
+        os.setxattr(f"/proc/self/fd/{self._root}/{path}", "quorumfs.write_once", b"1")
 
     def get_size(self, path: str) -> int:
         return os.stat(path, dir_fd=self._root).st_size

@@ -8,6 +8,10 @@ from dataclasses import dataclass, field
 from .cells import CORRUPT_TOKEN
 from .contention_workload import JOB_KEY, LOG_KEY, find_overwritten_appends, find_repeated_claims
 from .history import Fault, History, LoadInterval, Operation, Result
+from .immutable_workload import (
+    FRAME_KEY, TREE_KEY, UNNAMED_KEY, find_frame_violations, find_tree_violations,
+    find_unnamed_file_violations,
+)
 from .lock_workload import LOCK_KEY, find_exclusion_violations
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
 from .open_files import find_lost_open_files
@@ -38,6 +42,9 @@ _RULES_BY_KEY = {
     LOG_KEY: ("overwritten_append", find_overwritten_appends),
     JOB_KEY: ("repeated_rename", find_repeated_claims),
     QUOTA_KEY: ("quota", find_quota_violations),
+    FRAME_KEY: ("write_once", find_frame_violations),
+    TREE_KEY: ("published_tree", find_tree_violations),
+    UNNAMED_KEY: ("unnamed_file", find_unnamed_file_violations),
 }
 
 

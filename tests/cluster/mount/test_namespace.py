@@ -75,7 +75,6 @@ def test_invalid_operations_return_posix_errors(shared_directories):
          lambda: rename_with_flags(second / "empty", second / "file", RENAME_NOREPLACE)),
         (errno.EINVAL,
          lambda: rename_with_flags(second / "empty", second / "file", RENAME_EXCHANGE)),
-        (errno.EOPNOTSUPP, lambda: os.open(second, os.O_TMPFILE | os.O_RDWR)),
     ]:
         with expect_errno(expected):
             operation()

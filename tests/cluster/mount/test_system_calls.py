@@ -7,6 +7,7 @@ import mmap
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 
@@ -171,6 +172,16 @@ def test_copy_file_range_between_two_mounts_is_current_or_refused(paths):
                 assert error.errno == errno.EINVAL
     subprocess.run(["cp", paths[0], target_path], check=True)
     assert target_path.read_bytes() == b"new"
+
+
+def test_sendfile_to_a_socket_succeeds_as_web_servers_require(paths):
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        for data in (b"old", b"new"):
+            paths[1].write_bytes(data)
+            with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+                assert os.sendfile(sender.fileno(), descriptor, 0, 3) == 3
+            assert receiver.recv(9) == data
 
 
 def test_copy_that_tries_sendfile_first_succeeds(paths, tmp_path):

@@ -22,6 +22,12 @@ class ClientFixture : public testing::Test {
             .partition_count = 2};
   }
 
+  static SimulatedCluster::Options get_unfinalized_options() {
+    SimulatedCluster::Options options = get_default_options();
+    options.node.max_feature_version = 1;
+    return options;
+  }
+
   explicit ClientFixture(SimulatedCluster::Options options = get_default_options(),
                          const ClientOptions& client_options = {})
       : cluster(simulator, std::move(options)),

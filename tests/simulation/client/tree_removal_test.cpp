@@ -102,13 +102,7 @@ TEST_F(TreeRemovalTest, RemovalContinuesAfterTheLeadersCrash) {
 
 class UnfinalizedTreeRemovalTest : public TreeRemovalTest {
  protected:
-  UnfinalizedTreeRemovalTest() : TreeRemovalTest(make_options()) {}
-
-  static SimulatedCluster::Options make_options() {
-    SimulatedCluster::Options options = get_default_options();
-    options.node.max_feature_version = 1;
-    return options;
-  }
+  UnfinalizedTreeRemovalTest() : TreeRemovalTest(get_unfinalized_options()) {}
 };
 
 TEST_F(UnfinalizedTreeRemovalTest, FilesAreRemovedSingly) {

@@ -1,16 +1,19 @@
 #include "cli/files/file_command.h"
 #include "cli/files/tree_operation.h"
+#include "client/immutable/writer_registry.h"
 #include "client/path_resolution.h"
 #include "client/tree/visited_entry.h"
 
 namespace quorumfs {
 namespace {
 
-class BufferingCommand final : public FileCommand {
+using Flag = std::optional<bool> AttributeChanges::*;
+
+// Sets or clears a flag that new regular files and directories inherit from their directory.
+template <Flag kFlag>
+class InheritedFlagCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
-    app.add_option("STATE", state_, "With on, fsync and close acknowledge the appends on mounts")
-        ->required()
-        ->check(CLI::IsMember({"on", "off"}));
+    app.add_option("STATE", state_, "on or off")->required()->check(CLI::IsMember({"on", "off"}));
     app.add_option("PATH", paths_, "Files or directories; new entries inherit a directory's state")
         ->required();
     options_.add_options(app);
@@ -39,9 +42,17 @@ class BufferingCommand final : public FileCommand {
   Task<Result<void>> change_inode(Client& client, TreeOperation& operation, VisitedEntry visited) {
     const uint32_t mode = visited.entry.file_type;
     if (!S_ISDIR(mode) && !S_ISREG(mode)) co_return Result<void>{};
-    const AttributeChanges changes{.is_buffered = state_ == "on"};
-    const Result<FileAttributes> result =
+    AttributeChanges changes;
+    changes.*kFlag = state_ == "on";
+    Result<FileAttributes> result =
         co_await client.set_attributes({visited.entry.inode_id, 0}, changes);
+    if (changes.is_write_once == true && options_.is_recursive && result &&
+        result->needs_writer_registration()) {
+      result = co_await client.get_writer_registry().freeze_idle_file(result->handle);
+    }
+    // A tree can contain published ones.
+    if (has_error(result, ErrorCode::kNotPermitted) && visited.parent != nullptr)
+      co_return Result<void>{};
     if (has_error(result, ErrorCode::kFileGone)) co_return Result<void>{};
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, result));
     if (!S_ISDIR(mode) || !options_.is_recursive) co_return Result<void>{};
@@ -55,8 +66,13 @@ class BufferingCommand final : public FileCommand {
   TreeOptions options_;
 };
 
-const CommandRegistration<BufferingCommand> kRegistration{
-    "buffering", "Let mounts buffer the appends to files, or stop that"};
+const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_buffered>> kBuffering{
+    "buffering", "Let mounts buffer the writes to files until fsync or close, or stop that"};
+const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_write_once>> kWriteOnce{
+    "write-once", "Freeze files at their last close, so that mounts cache them, or stop that"};
+const CommandRegistration<InheritedFlagCommand<&AttributeChanges::allows_unlinked_writes>>
+    kTemporaryFiles{"temporary-files",
+                    "Let a mount keep writing an open file that it has unlinked, or stop that"};
 
 }  // namespace
 }  // namespace quorumfs

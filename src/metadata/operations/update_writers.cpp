@@ -1,0 +1,127 @@
+#include "metadata/operations/update_writers.h"
+
+#include <algorithm>
+
+#include "metadata/operations/request_validation.h"
+#include "metadata/transactions/transaction_steps.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/writer_timing.h"
+
+namespace quorumfs {
+namespace {
+
+using Writer = proto::RegisteredWriter;
+
+// Bounds an inode's record. Further writers share one registration, which ends only by its timeout.
+constexpr int kMaxWriterCount = 64;
+constexpr uint64_t kSharedClientId = 0;
+
+bool can_freeze(const proto::InodeAttributes& attributes) {
+  return S_ISREG(attributes.mode()) && attributes.is_write_once() && !attributes.is_frozen() &&
+         !attributes.is_immutable();
+}
+
+template <typename Predicate>
+void erase_writers(InodeUpdate& file, Predicate predicate) {
+  auto& writers = *file.change_internal_state().mutable_writers();
+  writers.erase(std::remove_if(writers.begin(), writers.end(), predicate), writers.end());
+}
+
+void erase_expired_writers(InodeUpdate& file, int64_t time_ns) {
+  erase_writers(file, [&](const Writer& writer) {
+    return Duration(time_ns - writer.time_ns()) >= kWriterTimeout;
+  });
+}
+
+// Returns whether the registration had the last change.
+bool unregister_writer(InodeUpdate& file, uint64_t client_id) {
+  bool has_last_change = false;
+  erase_writers(file, [&](const Writer& writer) {
+    if (writer.client_id() == client_id) has_last_change = writer.has_last_change();
+    return writer.client_id() == client_id;
+  });
+  return has_last_change;
+}
+
+void freeze_if_idle(InodeUpdate& file, int64_t time_ns) {
+  erase_expired_writers(file, time_ns);
+  const proto::InodeAttributes& attributes = file.get_attributes();
+  if (!can_freeze(attributes) || attributes.size() == 0 || !file.get_record().writers().empty())
+    return;
+  // A new ctime after close(2) has returned would look like a concurrent change to tar and git.
+  file.change_attributes(attributes.ctime_ns()).set_is_frozen(true);
+}
+
+MutationTargets list_writer_targets(const proto::MutationRequest& request) {
+  return {.changed_file = find_mutated_handle(request), .required_feature = &kWriteOnceFeature};
+}
+
+Result<void> validate_writer_update(const proto::MutationRequest& request) {
+  const proto::WriterAction action = request.update_writers().action();
+  if (proto::WriterAction_IsValid(action)) return {};
+  return make_argument_error("invalid action={}", static_cast<int>(action));
+}
+
+Result<void> authorize_writer_update(const Mutation&, const InodeUpdate& file) {
+  const KeyLockTable::Lock* lock =
+      file.get_tables().key_locks.find_lock(make_inode_lock_key(file.get_inode_id()));
+  if (lock != nullptr && lock->discards_contents) return make_conflict_error(file.get_inode_id());
+  return check_regular_file(file.get_record());
+}
+
+Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, InodeUpdate& file) {
+  const uint64_t client_id = mutation.request.session().client_id();
+  switch (mutation.request.update_writers().action()) {
+    case proto::WRITER_ACTION_RECREATE_FROZEN:
+      if (file.get_attributes().is_frozen()) {
+        file.retain_generation(mutation.time_ns);
+        file.start_generation(mutation.time_ns);
+      }
+      [[fallthrough]];
+    case proto::WRITER_ACTION_REGISTER:
+      register_writer(mutation, file);
+      break;
+    case proto::WRITER_ACTION_UNREGISTER:
+      unregister_writer(file, client_id);
+      break;
+    case proto::WRITER_ACTION_UNREGISTER_AND_FREEZE:
+      if (unregister_writer(file, client_id)) freeze_if_idle(file, mutation.time_ns);
+      break;
+    default:
+      freeze_if_idle(file, mutation.time_ns);
+  }
+  return make_attributes_response(file);
+}
+
+}  // namespace
+
+void register_writer(const Mutation& mutation, InodeUpdate& inode) {
+  if (!can_freeze(inode.get_attributes())) return;
+  auto& writers = *inode.change_internal_state().mutable_writers();
+  uint64_t client_id = mutation.request.session().client_id();
+  const auto find_writer = [&] {
+    return std::ranges::find(writers, client_id, &Writer::client_id);
+  };
+  if (find_writer() == writers.end()) {
+    erase_expired_writers(inode, mutation.time_ns);
+    if (writers.size() >= kMaxWriterCount) client_id = kSharedClientId;
+  }
+  if (find_writer() == writers.end()) writers.Add()->set_client_id(client_id);
+  find_writer()->set_time_ns(mutation.time_ns);
+}
+
+void record_last_change(const Mutation& mutation, InodeUpdate& file) {
+  if (mutation.request.has_commit_write()) register_writer(mutation, file);
+  for (Writer& writer : *file.change_internal_state().mutable_writers()) {
+    // A file that was only preallocated is still to be written.
+    writer.set_has_last_change(writer.client_id() == mutation.request.session().client_id() &&
+                               (mutation.request.has_commit_write() || writer.has_last_change()));
+  }
+}
+
+const Operation kUpdateWritersOperation{.list_targets = list_writer_targets,
+                                        .validate_request = validate_writer_update,
+                                        .authorize_change = authorize_writer_update,
+                                        .apply_change = apply_writer_update};
+
+}  // namespace quorumfs

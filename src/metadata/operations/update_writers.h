@@ -1,0 +1,16 @@
+// The registered writers of a write-once file. See docs/design/immutable-files.md.
+#pragma once
+
+#include "metadata/operations/operation.h"
+
+namespace quorumfs {
+
+// Applies WRITER_ACTION_REGISTER, which does nothing to other inodes than unfrozen write-once
+// files.
+void register_writer(const Mutation& mutation, InodeUpdate& inode);
+
+// Maintains RegisteredWriter.has_last_change, for a `mutation` that changes the contents or size.
+// A write registers its client.
+void record_last_change(const Mutation& mutation, InodeUpdate& file);
+
+}  // namespace quorumfs

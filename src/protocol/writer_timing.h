@@ -1,0 +1,13 @@
+// The timing of the writers' registrations on write-once files. Lateness can make a buffered write
+// fail or leave a file unfrozen, but never changes a frozen file.
+#pragma once
+
+#include "common/time.h"
+
+namespace quorumfs {
+
+inline constexpr Duration kWriterRenewalInterval = 1min;
+// A registration of this age no longer prevents a freeze, by the wall times of the leaders.
+inline constexpr Duration kWriterTimeout = 5min;
+
+}  // namespace quorumfs

@@ -1,0 +1,242 @@
+"""Directory trees with the attribute quorumfs.write_once."""
+
+import errno
+import mmap
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from history_checker import system_calls
+from library_support import quorumfs
+from local_cluster import wait_until
+from mount_support import expect_errno, join_processes, open_descriptor, pause_mount, start_process
+
+
+@pytest.fixture
+def directories(shared_directories):
+    os.setxattr(shared_directories[0], "quorumfs.write_once", b"1")
+    return shared_directories
+
+
+@pytest.fixture
+def paths(directories):
+    """A frozen file, on each mount."""
+    render_frame(directories[0] / "frame", b"first")
+    return [directory / "frame" for directory in directories]
+
+
+def is_frozen(path):
+    return os.getxattr(path, "quorumfs.frozen") == b"1"
+
+
+def render_frame(path, data):
+    path.write_bytes(data)
+    wait_until(lambda: is_frozen(path))
+
+
+def run_while_mount_is_paused(cluster, function):
+    with ThreadPoolExecutor() as executor, pause_mount(cluster.get_pid(1, role="client")):
+        return executor.submit(function).result(timeout=30)
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_APPEND | os.O_CREAT])
+def test_frozen_file_refuses_changes_of_its_contents_at_the_call(paths, flags):
+    for path in paths:
+        with open_descriptor(path, flags) as descriptor, \
+                open_descriptor(path, os.O_RDONLY) as source:
+            for change in [
+                lambda: os.write(descriptor, b"x"), lambda: os.ftruncate(descriptor, 0),
+                lambda: os.posix_fallocate(descriptor, 0, 99), lambda: os.truncate(path, 1),
+                lambda: os.copy_file_range(source, descriptor, 1, 0, 4096),
+            ]:
+                # The kernel refuses a copy to a descriptor with O_APPEND.
+                with expect_errno(errno.EPERM, *[errno.EBADF] * bool(flags & os.O_APPEND)):
+                    change()
+        assert path.read_bytes() == b"first"
+
+
+def test_names_and_attributes_of_a_frozen_file_change(paths):
+    assert paths[1].read_bytes() == b"first"
+    paths[0].chmod(0o600)
+    os.utime(paths[0], (1, 2))
+    os.setxattr(paths[0], "user.name", b"value")
+    assert (paths[1].stat().st_mode & 0o777, paths[1].stat().st_mtime) == (0o600, 2)
+    with open_descriptor(paths[1], os.O_RDWR) as descriptor:
+        paths[0].rename(paths[0].with_name("moved"))
+        assert not paths[1].exists()
+        paths[0].with_name("moved").unlink()
+        with expect_errno(errno.ESTALE):
+            os.write(descriptor, b"x")
+        assert os.pread(descriptor, 9, 0) == b"first"
+
+
+def test_store_through_a_mapping_reaches_no_other_reader(paths):
+    with open_descriptor(paths[1], os.O_RDONLY) as reader:
+        assert os.pread(reader, 9, 0) == b"first"
+        writer = os.open(paths[1], os.O_RDWR)
+        with mmap.mmap(writer, 5) as mapping:
+            os.close(writer)
+            mapping[:] = b"wrong"
+            assert os.pread(reader, 9, 0) == paths[1].read_bytes() == b"first"
+            with expect_errno(errno.EPERM, errno.EIO):
+                mapping.flush()
+        assert os.pread(reader, 9, 0) == paths[0].read_bytes() == b"first"
+
+
+@pytest.mark.parametrize("mode", ["wb", "w+b"])
+def test_truncating_open_starts_a_generation_and_readers_keep_the_old_one(paths, mode):
+    link_path = paths[1].with_name("link")
+    os.link(paths[1], link_path)
+    paths[0].chmod(0o4755)
+    with paths[0].open("rb", 0) as local_reader, paths[1].open("rb", 0) as remote_reader:
+        assert local_reader.read(2) == b"fi"
+        with paths[0].open(mode) as file:
+            file.write(b"the second")
+        assert (local_reader.read(), remote_reader.read()) == (b"rst", b"first")
+    assert paths[1].read_bytes() == link_path.read_bytes() == b"the second"
+    assert paths[1].stat().st_mode & 0o7777 == 0o755
+    wait_until(lambda: is_frozen(paths[1]))
+    os.truncate(paths[1], 0)
+    assert paths[0].read_bytes() == b"" and not is_frozen(paths[0])
+
+
+def test_truncation_through_a_descriptor_path_keeps_the_contents(paths):
+    for flags in (os.O_RDONLY, os.O_PATH):
+        with open_descriptor(paths[0], flags) as descriptor, expect_errno(errno.EPERM):
+            os.open(f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_TRUNC)
+    assert paths[1].read_bytes() == b"first"
+
+
+def test_concurrent_renders_of_one_frame_all_open_it(directories):
+    def render_repeatedly(path):
+        for _ in range(40):
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            os.write(descriptor, b"frame")
+            os.close(descriptor)
+
+    join_processes(*[start_process(render_repeatedly, directory / "frame")
+                     for directory in directories * 2])
+    assert (directories[0] / "frame").read_bytes() == b"frame"
+
+
+def test_file_without_a_write_or_with_another_writer_does_not_freeze(directories):
+    first, second = (directory / "frame" for directory in directories)
+    first.touch()
+    with open_descriptor(first, os.O_WRONLY) as descriptor:
+        os.ftruncate(descriptor, 1)
+    with open_descriptor(second, os.O_WRONLY) as other_writer:
+        with open_descriptor(first, os.O_WRONLY) as descriptor:
+            os.write(descriptor, b"one")
+        assert not is_frozen(first)
+        os.pwrite(other_writer, b"two", 3)
+    wait_until(lambda: is_frozen(first))
+    assert first.read_bytes() == b"onetwo"
+
+
+def test_pages_from_before_the_freeze_are_not_served(directories):
+    first, second = (directory / "frame" for directory in directories)
+    with open_descriptor(first, os.O_WRONLY | os.O_CREAT | os.O_DSYNC) as writer:
+        os.write(writer, b"old")
+        with second.open("rb") as file, mmap.mmap(file.fileno(), 3, mmap.MAP_PRIVATE) as mapping:
+            assert mapping[:] == b"old"
+        # Its reply follows the release, which ends the watch.
+        second.stat()
+        os.pwrite(writer, b"newer", 0)
+    wait_until(lambda: is_frozen(first))
+    assert second.read_bytes() == b"newer"
+
+
+def test_cached_frame_is_read_mapped_and_sent_without_the_mount(shared_cluster, directories):
+    data = os.urandom(3 << 20)
+    render_frame(directories[0] / "frame", data)
+    path = directories[1] / "frame"
+    assert path.read_bytes() == data
+    with open_descriptor(path, os.O_RDONLY) as descriptor, \
+            mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as mapping:
+        def read_in_three_ways():
+            return (os.pread(descriptor, 9000, 5), mapping[5:9005],
+                    system_calls.read_with_sendfile(descriptor, 9000, 5))
+
+        assert set(run_while_mount_is_paused(shared_cluster, read_in_three_ways)) == {data[5:9005]}
+
+
+@pytest.mark.parametrize("script", [
+    "cp -a source/. $0", "tar c -C source . | tar x -C $0", "rsync -aI source/ $0",
+])
+def test_copying_program_writes_a_tree_twice(directories, tmp_path, script):
+    if not shutil.which(script.split()[0]):
+        pytest.skip("the program is not installed")
+    source = tmp_path / "source/inner/file"
+    source.parent.mkdir(parents=True)
+    copy = directories[1] / "inner/file"
+    for length in (300_000, 1000):
+        source.write_bytes(os.urandom(length))
+        os.utime(source, (length, length))
+        subprocess.run(["sh", "-c", script, directories[0]], cwd=tmp_path, check=True)
+        wait_until(lambda: is_frozen(copy))
+        assert (copy.read_bytes(), copy.stat().st_mtime) == (source.read_bytes(), length)
+
+
+def test_commands_and_library_freeze_files(shared_cluster, shared_directories):
+    directory, path = shared_directories[0], f"/{shared_directories[0].name}"
+    file_system = quorumfs.FileSystem(shared_cluster.config_path)
+    (directory / "old").write_bytes(b"old")
+    (directory / "empty").touch()
+    file_system.set_write_once(path)
+    with file_system.open(f"{path}/open", "wb") as file:
+        file.write(b"one")
+        shared_cluster.run_command("write-once", "-r", "on", path)
+        file.write(b"two")
+    shared_cluster.run_command("put", "-", f"{path}/put", input="put")
+    assert {name for name in os.listdir(directory) if file_system.is_frozen(f"{path}/{name}")} == {
+        "old", "open", "put"}
+    assert shared_cluster.get_report("stat", f"{path}/old")["is_frozen"]
+
+    shared_cluster.run_command("write-once", "-r", "off", path)
+    with file_system.open(f"{path}/open", "r+b") as old_file:
+        with expect_errno(errno.EPERM):
+            old_file.write(b"x")
+        with file_system.open(f"{path}/open", "wb") as new_file:
+            new_file.write(b"new")
+        assert old_file.read() == b"onetwo"
+    (directory / "old").write_bytes(b"new")
+    assert not is_frozen(directory / "open") and not is_frozen(directory / "old")
+
+
+def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster):
+    cluster = start_cluster(mount_count=2)
+    first, second = cluster.mounts
+    cluster.run_command("write-once", "on", "/")
+    backup_path = cluster.directory / "backup"
+    flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
+    with open_descriptor(first / "failed", flags) as descriptor:
+        os.write(descriptor, b"part")
+        cluster.pause_nodes(range(cluster.node_count))
+        with expect_errno(errno.EIO, errno.ETIMEDOUT):
+            os.write(descriptor, b"rest")
+        cluster.resume_nodes(range(cluster.node_count))
+    assert not is_frozen(first / "failed")
+
+    with open_descriptor(second / "restored", flags) as descriptor:
+        os.write(descriptor, b"old")
+        cluster.run_command("admin", "backup", backup_path)
+        os.pwrite(descriptor, b"new", 0)
+    wait_until(lambda: is_frozen(first / "restored"))
+    assert (first / "restored").read_bytes() == b"new"
+
+    descriptor = os.open(second / "abandoned", flags)
+    os.write(descriptor, b"part")
+    cluster.kill_mount(1)
+    with expect_errno(errno.ENOTCONN, errno.ECONNABORTED):
+        os.close(descriptor)
+    assert not is_frozen(first / "abandoned")
+
+    cluster.run_command("admin", "restore", backup_path, "--yes")
+    wait_until(lambda: (first / "restored").read_bytes() == b"old")
+    with (first / "restored").open("ab") as file:
+        file.write(b"er")
+    assert (first / "restored").read_bytes() == b"older"
+    cluster.run_command("fsck")
