@@ -11,12 +11,14 @@ The options for a design, their measurements, and the choice.
 - [Backfill: how debt is found, ordered and moved](decisions/backfill-scheduling.md)
 - [The priority of background work](decisions/background-priority.md)
 - [The block cache follows the live data](decisions/block-cache.md)
+- [Bursts below the capacity, and more clients than the capacity](decisions/bursts-and-backoff.md)
 - [One session per client and partition](decisions/client-sessions.md)
 - [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
 - [Compaction: when to rewrite, and in what units](decisions/compaction-policy.md)
 - [Connection setup: DNS, handshake floods and TCP timeouts](decisions/connection-setup.md)
 - [The client's data path](decisions/data-path.md)
 - [Datagrams for small shards](decisions/datagrams.md)
+- [Slow-node defences in a busy cluster](decisions/defences-under-load.md)
 - [The [experiment] section](decisions/experiment-section.md)
 - [Speed of the file commands and the Python module](decisions/file-commands-and-libraries.md)
 - [`fsck` by sequential scans](decisions/fsck-scans.md)

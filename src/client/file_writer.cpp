@@ -59,13 +59,15 @@ FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& dat
                                                                "Bytes of acknowledged writes")),
       pending_write_slots_(options.max_pending_write_count),
       storage_(runtime, options, "a quorum of storage nodes",
-               std::bind_front(&FileWriter::probe_storage, this), options.write_timeout / 2) {}
+               std::bind_front(&FileWriter::probe_storage, this), options.write_timeout / 2,
+               /*max_backoff=*/options.write_timeout) {}
 
 FileWriter::Target::Target(Runtime& runtime, const ClientOptions& options, std::string name,
-                           ReachabilityMonitor::Probe probe, Duration probe_timeout)
+                           ReachabilityMonitor::Probe probe, Duration probe_timeout,
+                           Duration max_backoff)
     : reachability(runtime, std::move(name), std::move(probe), probe_timeout),
       window(runtime, options.data_path.congestion_latency / kCommitLatencyDivisor,
-             options.data_path.write_buffer_bytes),
+             options.data_path.write_buffer_bytes, max_backoff),
       background_query(runtime) {}
 
 Task<Result<WriteResult>> FileWriter::write_file(FileHandle handle, uint64_t offset, Buffer data,
@@ -279,7 +281,7 @@ FileWriter::Target& FileWriter::get_partition(FileHandle handle) {
       .try_emplace(partition_id, runtime_, options_,
                    fmt::format("metadata partition {}", partition_id),
                    std::bind_front(&MetadataSession::probe_partition, &session_, partition_id),
-                   options_.write_timeout)
+                   options_.write_timeout, /*max_backoff=*/0s)
       .first->second;
 }
 

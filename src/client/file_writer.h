@@ -42,7 +42,7 @@ class FileWriter {
   // The storage nodes, or one partition.
   struct Target {
     Target(Runtime& runtime, const ClientOptions& options, std::string name,
-           ReachabilityMonitor::Probe probe, Duration probe_timeout);
+           ReachabilityMonitor::Probe probe, Duration probe_timeout, Duration max_backoff);
 
     ReachabilityMonitor reachability;
     WriteWindow window;

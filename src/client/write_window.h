@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/timeout_backoff.h"
 #include "common/result.h"
 #include "io/runtime/sync.h"
 
@@ -45,6 +46,8 @@ class WriteWindow {
     const bool is_small_ = byte_count_ <= kAllowanceBytes;
     State state_ = State::kIdle;
     bool is_measured_ = false;
+    // The last write that ended before its start had timed out.
+    bool follows_timeout_ = false;
     Deadline deadline_;
     TimePoint arrival_time_;
     TimePoint start_time_;
@@ -56,20 +59,26 @@ class WriteWindow {
   static constexpr uint64_t kRequestBytes = 16 << 10;
   static constexpr uint64_t kAllowanceBytes = 8 * kRequestBytes;
 
-  // With a `target_latency` of 0, only `max_bytes` applies.
-  WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes);
+  // With a `target_latency` of 0, only `max_bytes` applies. `max_backoff` limits the pause between
+  // writes after timeouts. A target that discards expired requests by itself needs none.
+  WriteWindow(Runtime& runtime, Duration target_latency, uint64_t max_bytes, Duration max_backoff);
 
   void set_target_latency(Duration target_latency) { target_latency_ = target_latency; }
   // True while writes wait that will probably be refused.
   bool has_late_writes() const { return !late_writes_.empty(); }
 
  private:
-  double compute_bytes_per_second() const;
+  double decay_rate(double bytes_per_second) const;
   uint64_t compute_limit() const;
   void admit_waiting_writes();
+  void admit_burst(uint64_t limit);
+  // Whether all waiting writes and those in flight would end within the timeout of `write`.
+  bool can_drain_backlog(const Permit& write) const;
+  TimePoint get_latest_safe_start(const Permit& write) const;
+  Duration get_min_remaining_time(const Permit& write) const;
   void record_sample(const Permit& write, Duration latency, bool has_succeeded);
   void adjust_allowance(double weight);
-  void pace_next_write(const Permit& write, bool has_succeeded);
+  Duration compute_pause(const Permit& write, bool has_succeeded) const;
 
   Runtime& runtime_;
   Duration target_latency_;
@@ -81,10 +90,14 @@ class WriteWindow {
   TimePoint sample_time_;
   Duration sample_latency_{0};
   double sample_bytes_per_second_ = 0;
+  bool is_sample_timeout_ = false;
+  // Over about one round trip. In slow start it is the latest sample.
+  double mean_bytes_per_second_ = 0;
   // The lower one of the last two latencies, because one slow write shows no queue.
   Duration latency_{0};
   // How often the allowance has been halved.
-  double backoff_exponent_ = 0;
+  double allowance_exponent_ = 0;
+  TimeoutBackoff backoff_;
   // Slow start resumes then, after a latency above the target.
   TimePoint slow_start_time_;
   // Both are in arrival order. The late writes would probably miss their deadlines.
@@ -93,6 +106,7 @@ class WriteWindow {
   // Of both lists.
   uint64_t waiting_bytes_ = 0;
   Callback admission_callback_{[this] { admit_waiting_writes(); }};
+  Callback burst_timer_{[this] { admit_waiting_writes(); }};
   // Scheduled during a pause. That after a large write does not apply to new small ones.
   Callback pacing_timer_{[this] { admit_waiting_writes(); }};
   bool is_pause_for_small_writes_ = false;

@@ -89,6 +89,8 @@ class RpcClient::Channel {
     return reported_age_ + subtract_clock_drift(time - age_report_time_);
   }
 
+  TimePoint get_last_response_time() const { return age_report_time_; }
+
   bool can_send_datagram(size_t body_length) const {
     return datagrams_ && datagrams_->has_capacity(sizeof(FrameHeader) + body_length);
   }
@@ -324,6 +326,11 @@ Duration RpcClient::get_connection_age_at(const Peer& peer, Lane lane, TimePoint
   if (time == kNoDeadline) return Duration::max();
   const Channel* channel = find_channel(peer, lane);
   return channel != nullptr ? channel->get_connection_age_at(time) : 0s;
+}
+
+TimePoint RpcClient::get_last_response_time(const Peer& peer, Lane lane) const {
+  const Channel* channel = find_channel(peer, lane);
+  return channel != nullptr ? channel->get_last_response_time() : TimePoint();
 }
 
 bool RpcClient::can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const {

@@ -68,6 +68,8 @@ class RpcClient {
   }
 
   bool is_connected(const Peer& peer, Lane lane) const;
+  // A completed handshake counts as a response, and a datagram does not.
+  TimePoint get_last_response_time(const Peer& peer, Lane lane) const;
   // Returns a lower bound of the age that the open connection has at the future `time`, by the
   // clock of its server. Unlike a timeout, such a deadline does not move if its request is delayed.
   Duration get_connection_age_at(const Peer& peer, Lane lane, TimePoint time) const;

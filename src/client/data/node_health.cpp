@@ -16,6 +16,7 @@ constexpr int kPenaltyFactor = 10;
 constexpr Duration kMaxPenalty = 2min;
 // At most one node in this many is excluded as slow, but always up to kParityShardCount.
 constexpr size_t kSlowShareDivisor = 4;
+constexpr Duration kPeakLagLifetime = 3s;
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kMinProbeInterval = 50ms;
 constexpr Duration kMaxProbeInterval = 1s;
@@ -27,8 +28,9 @@ bool needs_probe(const NodeHealth& node) {
 
 }  // namespace
 
-OverdueSchedule::OverdueSchedule(TimePoint start_time, Duration peer_latency)
-    : due_time(start_time + peer_latency + std::min(peer_latency, kMaxCheckInterval)),
+OverdueSchedule::OverdueSchedule(TimePoint start_time, Duration peer_latency, Duration peer_lag)
+    : due_time(start_time + peer_latency +
+               std::min(std::max(peer_latency, 2 * peer_lag), kStallDuration)),
       check_interval(std::min(kMinCheckInterval + peer_latency, kMaxCheckInterval)) {}
 
 NodeHealthTable::NodeHealthTable(DataPathContext& context)
@@ -57,6 +59,25 @@ void NodeHealthTable::record_response(NodeHealth& node, Lane lane) {
   node.last_response_times[static_cast<int>(lane)] = context_.runtime.get_time();
   // Only a probe ends kUnreachable for good: it also shows that the disk accepts writes.
   if (node.condition == NodeCondition::kUnreachable) expedite_probes();
+}
+
+Duration NodeHealthTable::get_peak_lag(const NodeHealth& node) const {
+  return context_.runtime.get_time() < node.peak_lag_time + kPeakLagLifetime ? node.peak_lag : 0s;
+}
+
+void NodeHealthTable::record_lag(NodeHealth& node, Duration lag) {
+  if (lag < get_peak_lag(node)) return;
+  node.peak_lag = lag;
+  node.peak_lag_time = context_.runtime.get_time();
+}
+
+Duration NodeHealthTable::compute_peer_lag(
+    const std::array<NodeHealth*, kShardCount>& nodes) const {
+  std::array<Duration, kShardCount> lags{};
+  std::ranges::transform(nodes, lags.begin(),
+                         [this](const NodeHealth* node) { return get_peak_lag(*node); });
+  std::ranges::sort(lags);
+  return lags[(kShardCount - 1) / 2];
 }
 
 void NodeHealthTable::record_failure(NodeHealth& node, const Error& error) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/data/data_path_context.h"
+#include "common/stripe_geometry.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -31,6 +32,9 @@ struct NodeHealth {
   // Per Lane.
   std::array<TimePoint, kLaneCount> last_response_times{};
   Duration last_shard_latency{0};
+  // The most by which a recent shard was later than its stripe's median, and when that was.
+  Duration peak_lag{0};
+  TimePoint peak_lag_time;
   TimePoint last_use_time;
   // Each interval with an overdue request postpones it, and kSlow ends with it.
   TimePoint penalty_end_time;
@@ -48,8 +52,9 @@ struct OverdueSchedule {
   // About a third of the time that a stripe has. Beyond it, slowness threatens to fail writes.
   static constexpr Duration kStallDuration = 350ms;
 
-  // `peer_latency` is what the same request takes on most nodes.
-  OverdueSchedule(TimePoint start_time, Duration peer_latency);
+  // `peer_latency` is what the same request takes on most nodes. `peer_lag` is the additional
+  // latency that most nodes have had recently.
+  OverdueSchedule(TimePoint start_time, Duration peer_latency, Duration peer_lag = 0s);
 
   TimePoint get_next_check_time(TimePoint now) const {
     return std::max(now, due_time) + check_interval;
@@ -70,6 +75,10 @@ class NodeHealthTable {
   NodeHealth& get_node(NodeId node_id);
 
   void record_response(NodeHealth& node, Lane lane);
+  // `lag` is the latency of a shard, less the median of its stripe.
+  void record_lag(NodeHealth& node, Duration lag);
+  // Returns the lag that more than half of `nodes` have reached recently.
+  Duration compute_peer_lag(const std::array<NodeHealth*, kShardCount>& nodes) const;
   void record_failure(NodeHealth& node, const Error& error);
   // Call at each check at which a request to `node` is unanswered. A pause of this process delays
   // the checks, and so does not count. Does nothing if avoidance is off.
@@ -89,6 +98,7 @@ class NodeHealthTable {
   WaitQueue& get_change_queue() { return changed_; }
 
  private:
+  Duration get_peak_lag(const NodeHealth& node) const;
   void set_condition(NodeHealth& node, NodeCondition condition);
   void limit_slow_node_count(bool counts_stalled_nodes);
   Task<void> expire_slowness(NodeHealth& node);

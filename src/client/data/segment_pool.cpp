@@ -19,6 +19,8 @@ constexpr Duration kOpenTimeout = 6s;
 constexpr Duration kAvoidanceInterval = 10s;
 constexpr double kStripesPerAvoidance = 500;
 constexpr int kAvoidanceBurstCount = 2;
+// Slower stripes do not count, so that an overload does not raise the budget.
+constexpr Duration kMaxUnloadedLatency = 20ms;
 // A slow member that delays no quorum is replaced at about this overdue duration. The jitter lets
 // clients leave a busy node one by one, until it keeps up.
 constexpr Duration kMeanOverdueLimit = 5s;
@@ -106,8 +108,8 @@ Task<Result<std::shared_ptr<OpenSegment>>> SegmentPool::wait_for_segment(Deadlin
   }
 }
 
-void SegmentPool::record_durable_stripe() {
-  avoidance_limiter_.add_tokens(1 / kStripesPerAvoidance);
+void SegmentPool::record_durable_stripe(Duration latency) {
+  if (latency <= kMaxUnloadedLatency) avoidance_limiter_.add_tokens(1 / kStripesPerAvoidance);
 }
 
 void SegmentPool::abandon_epoch(Epoch epoch) {

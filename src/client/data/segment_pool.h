@@ -33,7 +33,7 @@ class SegmentPool {
   // nodes are reachable. Errors: kUnavailable, kOverloaded, kNoSpace.
   Task<Result<std::shared_ptr<OpenSegment>>> wait_for_segment(Deadline deadline);
 
-  void record_durable_stripe();
+  void record_durable_stripe(Duration latency);
   // Retires all segments of `epoch` and earlier.
   void abandon_epoch(Epoch epoch);
 

@@ -160,7 +160,8 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
   Runtime& runtime = context_.runtime;
   OpenSegment& segment = *transfer.segment;
   const OverdueSchedule schedule(
-      transfer.start_time, std::max(*transfer.median_latency, median_latency_.get_upper_bound()));
+      transfer.start_time, std::max(*transfer.median_latency, median_latency_.get_upper_bound()),
+      health_.compute_peer_lag(segment.members));
   int check_count = 0;
   while (transfer.get_pending_shards().any() &&
          !co_await transfer.sender_queue.wait(schedule.get_next_check_time(runtime.get_time()))) {
@@ -245,6 +246,8 @@ void ShardSender::finish_shard(StripeTransfer& transfer, int shard_index, Result
   if (result) {
     transfer.durable_shards.set(shard_index);
     transfer.max_latency = context_.runtime.get_time() - transfer.start_time;
+    if (transfer.median_latency)
+      health_.record_lag(node, transfer.max_latency - *transfer.median_latency);
     if (transfer.durable_shards.count() == 1)
       first_shard_latency_.record_sample(transfer.max_latency);
     has_new_median = transfer.durable_shards.count() == kShardCount / 2;

@@ -46,12 +46,14 @@ struct StripeTransfer {
     return std::cmp_greater(failed_shards.count(), write_class.get_tolerated_loss_count());
   }
   ShardSet get_pending_shards() const { return ~(durable_shards | failed_shards); }
-  // True if the transfer cannot succeed without a node that is impaired.
-  bool is_quorum_impaired() const {
-    const ShardSet impaired_shards = segment->select_members(
-        [this](const NodeHealth& node) { return write_class.is_node_impaired(node); });
-    return std::cmp_greater((failed_shards | (impaired_shards & ~durable_shards)).count(),
+  // True if the transfer cannot succeed without a further shard on one of `members`.
+  bool needs_any_member(ShardSet members) const {
+    return std::cmp_greater((failed_shards | (members & ~durable_shards)).count(),
                             write_class.get_tolerated_loss_count());
+  }
+  bool is_quorum_impaired() const {
+    return needs_any_member(segment->select_members(
+        [this](const NodeHealth& node) { return write_class.is_node_impaired(node); }));
   }
 };
 

@@ -13,6 +13,9 @@ constexpr size_t kMaxTransferCount = 5;
 constexpr Duration kHedgeRecheckInterval = 5ms;
 // A deadline that passes sooner than this after a send says nothing about the nodes.
 constexpr Duration kMinUnreachableTimeout = 900ms;
+constexpr double kHedgesPerSecond = 1;
+constexpr double kHedgesPerStripe = 0.01;
+constexpr double kHedgeBurstCount = 16;
 constexpr int kSilenceLatencyFactor = 5;
 
 proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
@@ -51,8 +54,23 @@ bool StripeWriter::should_wait_for_racks(const StripeTransfer& transfer) const {
                                     (transfer.get_pending_shards() & awaited_members));
 }
 
+bool StripeWriter::should_hedge(const StripeTransfer& transfer) {
+  if (!context_.options.use_hedged_writes || !transfer.is_quorum_impaired()) return false;
+  const ShardSet unusable_members = transfer.segment->select_members([&](const NodeHealth& node) {
+    return node.has_stalled || transfer.write_class.is_node_lost(node) || !node.is_up_in_map;
+  });
+  return transfer.needs_any_member(unusable_members) || transfer.segment->has_hedged_stripe ||
+         hedge_budget_.has_token(context_.runtime.get_time());
+}
+
 Failure StripeWriter::describe_failure(const StripeTransfer& transfer) const {
-  const ShardSet lost_shards = transfer.failed_shards | find_silent_members(transfer);
+  // A busy leader serves metadata requests ahead of shards.
+  const ShardSet busy_members = transfer.segment->select_members([&](const NodeHealth& node) {
+    return context_.rpc_client.get_last_response_time(node.peer, Lane::kLatency) >
+           context_.runtime.get_time() - kMinUnreachableTimeout;
+  });
+  const ShardSet lost_shards =
+      transfer.failed_shards | (find_silent_members(transfer) & ~busy_members);
   ErrorCode code =
       std::cmp_greater(lost_shards.count(), transfer.write_class.get_tolerated_loss_count())
           ? ErrorCode::kUnavailable
@@ -81,6 +99,7 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
       rack_exposure_counter_(context.runtime.get_metrics().get_counter(
           "client_rack_exposed_stripes_total",
           "Stripes that were acknowledged before they could survive the loss of a rack")),
+      hedge_budget_(kHedgesPerSecond, kHedgeBurstCount),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
 Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline) {
@@ -107,7 +126,8 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       if (!transfer.segment->survives_rack_loss(transfer.durable_shards))
         rack_exposure_counter_.Increment();
       stripe_counter_.Increment();
-      pool_.record_durable_stripe();
+      hedge_budget_.add_tokens(kHedgesPerStripe);
+      pool_.record_durable_stripe(transfer.max_latency);
       if (is_hedged && winner != copies.begin()) winning_hedge_counter_.Increment();
       co_return make_extent(*winner, data.size());
     }
@@ -137,13 +157,14 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       if (segment == nullptr) {
         QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
       }
-    } else if (context_.options.use_hedged_writes && may_start_transfer &&
-               copies.back().transfer->is_quorum_impaired()) {
+    } else if (may_start_transfer && should_hedge(*copies.back().transfer)) {
       wait_deadline = std::min(deadline, now + kHedgeRecheckInterval);
       segment = pool_.find_segment();
       if (segment == copies.back().transfer->segment) segment = nullptr;
       if (segment != nullptr) {
         is_hedged = true;
+        copies.back().transfer->segment->has_hedged_stripe = true;
+        hedge_budget_.reserve_tokens(now);
         hedge_counter_.Increment();
       }
     }

@@ -22,6 +22,8 @@ class StripeWriter {
   ShardSet find_silent_members(const StripeTransfer& transfer) const;
   // Whether pending shards would let a durable stripe survive the loss of a rack.
   bool should_wait_for_racks(const StripeTransfer& transfer) const;
+  // A hedge needs no budget if the write would probably fail without it.
+  bool should_hedge(const StripeTransfer& transfer);
   Failure describe_failure(const StripeTransfer& transfer) const;
   // Makes later writes avoid the nodes that did not answer, or fail at once without them.
   void record_timeout(const StripeTransfer& transfer);
@@ -33,6 +35,7 @@ class StripeWriter {
   prometheus::Counter& hedge_counter_;
   prometheus::Counter& winning_hedge_counter_;
   prometheus::Counter& rack_exposure_counter_;
+  TokenBucket hedge_budget_;
   SegmentPool pool_;
 };
 

@@ -195,7 +195,9 @@ TEST_F(ClientOverloadTest, WriteOfManyStripesIsNotMistakenForOverload) {
   }
   const std::string text(4 * kMaxStripeLength, 'a');
   for (int i = 0; i < 4; ++i) EXPECT_TRUE(is_ok(append_text(*first, text)));
-  check_window_wait_count(simulator.get_host("first"), 0);
+  EXPECT_EQ(
+      simulator.get_host("first").get_metrics().get_values().at("client_congestion_waits_total"),
+      0);
 }
 
 TEST_F(ClientOverloadTest, SmallWriteSucceedsAfterAWriteThatIsTooLargeForTheLink) {

@@ -52,7 +52,7 @@ class ChunkWriterTest : public testing::Test {
 
   FakeCluster cluster{kShardCount};
   WriteWindow window{cluster.client_host, DataPathOptions().congestion_latency,
-                     DataPathOptions().write_buffer_bytes};
+                     DataPathOptions().write_buffer_bytes, /*max_backoff=*/2s};
   ChunkWriter writer{cluster.client_host};
   const Buffer chunk = Buffer::copy_from(cluster.generate_data(kChunkBytes));
   std::optional<ErrorCode> error;

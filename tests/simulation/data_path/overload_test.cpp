@@ -18,7 +18,8 @@ WriteCounts offer_twice_the_capacity(const DataPathOptions& options) {
     node->write_time_per_byte = Duration(1s) / kCapacity / get_shard_length(kWriteLength);
   }
   const Buffer data = Buffer::copy_from(cluster.generate_data(kWriteLength));
-  WriteWindow window(cluster.client_host, options.congestion_latency, options.write_buffer_bytes);
+  WriteWindow window(cluster.client_host, options.congestion_latency, options.write_buffer_bytes,
+                     /*max_backoff=*/2s);
   OpenLoopLoad load(cluster.client_host,
                     [&] { return cluster.write_through_window(window, data); });
   load.run_for(2 * kCapacity, 5s);

@@ -130,11 +130,21 @@ LoadSummary LoadedCluster::summarize_writes(std::span<const size_t> client_index
   return summary;
 }
 
-Task<std::optional<FileHandle>> LoadedCluster::create_file(Machine& machine) {
+double LoadedCluster::sum_client_metric(const std::string& name) const {
+  double sum = 0;
+  for (const Machine& machine : machines_) sum += machine.host.get_metrics().get_values()[name];
+  return sum;
+}
+
+Task<std::optional<FileHandle>> LoadedCluster::create_file(Machine& machine, bool is_log) {
   EXPECT_TRUE(is_ok(co_await machine.client->connect(kNoDeadline)));
   machine.client->prepare_for_writes();
+  const uint64_t file_index = is_log ? log_count_++ : other_file_count_++;
+  const uint64_t directory_index = balances_partitions
+                                       ? file_index % kDirectoryCount
+                                       : machine.host.get_random_below(kDirectoryCount);
   const Result<FileAttributes> file = co_await machine.client->create_file(
-      directory_ids_[machine.host.get_random_below(kDirectoryCount)], std::to_string(++file_count_),
+      directory_ids_[directory_index], std::to_string(log_count_ + other_file_count_),
       CreateMode::kExclusive);
   EXPECT_TRUE(is_ok(file));
   co_return file ? std::optional(file->handle) : std::nullopt;
@@ -165,7 +175,7 @@ Task<void> LoadedCluster::serve_arrival(Machine& machine, TimePoint end_time) {
   std::optional<FileHandle> file;
   if (kind == &bench::kLog) {
     const auto permit = co_await machine.log_mutex.acquire();
-    if (!machine.log) machine.log = co_await create_file(machine);
+    if (!machine.log) machine.log = co_await create_file(machine, /*is_log=*/true);
     file = machine.log;
   } else {
     file = co_await create_file(machine);

@@ -63,9 +63,13 @@ class LoadedCluster {
   // Runs the simulation, and returns the summary of all clients for that interval.
   LoadSummary run_for(Duration duration);
   LoadSummary summarize_writes(std::span<const size_t> client_indexes, TimePoint start_time) const;
+  double sum_client_metric(const std::string& name) const;
 
   Simulator simulator;
   SimulatedCluster cluster;
+  // New files use the directories in turn. With a random choice, the share of one partition can
+  // exceed its capacity although the total load is below that of the cluster.
+  bool balances_partitions = false;
 
  private:
   struct Machine {
@@ -77,7 +81,7 @@ class LoadedCluster {
     TaskScope tasks{host};
   };
 
-  Task<std::optional<FileHandle>> create_file(Machine& machine);
+  Task<std::optional<FileHandle>> create_file(Machine& machine, bool is_log = false);
   Task<bool> append_record(Machine& machine, FileHandle file, size_t length);
   Task<void> generate_arrivals(Machine& machine, double writes_per_second, TimePoint end_time);
   Task<void> serve_arrival(Machine& machine, TimePoint end_time);
@@ -85,7 +89,8 @@ class LoadedCluster {
 
   const Buffer contents_;
   std::vector<InodeId> directory_ids_;
-  uint64_t file_count_ = 0;
+  uint64_t log_count_ = 0;
+  uint64_t other_file_count_ = 0;
   std::vector<WriteRecord> records_;
   std::deque<Machine> machines_;
 };

@@ -100,11 +100,11 @@ TEST_P(BottleneckTest, SustainedRateIsNearTheCapacity) {
 }
 
 TEST_P(BottleneckTest, StepOfNewClientsToNinetyPercentFailsNoWrite) {
+  load.balances_partitions =
+      GetParam().hardware.name == std::string_view(kSlowMetadataProcessors.name);
   start_night(0.9, 6s);
   const LoadSummary summary = load.run_for(8s);
-  expect_promise(summary.error_count == 0, "a burst at 90% of the capacity fails a write", summary,
-                 {kSlowStorageProcessors});
-  EXPECT_LE(summary.error_count, 1) << summary;
+  EXPECT_EQ(summary.error_count, 0) << summary;
   EXPECT_GT(summary.writes_per_second, 0.5 * GetParam().sustained_rate) << summary;
 }
 
@@ -123,11 +123,10 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   start_night(4, 6s);
   const LoadSummary summary = load.run_for(7s);
   expect_definite_answers(summary);
-  expect_promise(summary.min_refusal_duration >= 1, "an overload opens circuit breakers", summary,
-                 {kSlowSharedProcessors});
+  EXPECT_GE(summary.min_refusal_duration, 1) << summary;
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
-                 {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
+                 {kSlowLinks, kSlowSharedProcessors});
   EXPECT_GT(light_summary.writes_per_second, 0);
 }
 
@@ -137,6 +136,17 @@ TEST_P(FailoverTest, KilledLeaderInAnOverloadStarvesNoClient) {
 
 TEST_P(FailoverTest, PausedLeaderInAnOverloadStarvesNoClient) {
   expect_answers_without_starvation(run_overload_with_failures(/*kills_nodes=*/false));
+}
+
+// Every disk stalls during its checkpoints, so none is slower than the others.
+TEST(SlowNodeDefenceTest, DisksThatAllStallInTurnAreNotFoundSlow) {
+  LoadedCluster load(kSlowDisks, get_test_seeds(1).front());
+  load.start_night(load.add_clients(kClientCount), /*writes_per_second=*/1200, 8s);
+  load.run_for(3s);
+  const double initial_verdict_count = load.sum_client_metric("client_slow_nodes_total");
+  load.run_for(5s);
+  EXPECT_LT(load.sum_client_metric("client_slow_nodes_total") - initial_verdict_count,
+            4 * kClientCount);
 }
 
 // Each client has an open segment, which its leader checks every 5 s.

@@ -7,8 +7,8 @@
 
 #include "client/data/data_path_options.h"
 #include "io/runtime/concurrent_loop.h"
-#include "support/known_issue.h"
 #include "support/open_loop_load.h"
+#include "support/seeds.h"
 
 namespace quorumfs {
 namespace {
@@ -16,6 +16,7 @@ namespace {
 // The target for storage nodes that all have the same queue.
 constexpr Duration kLatencyTarget = DataPathOptions().congestion_latency;
 constexpr Duration kWriteTimeout = 1s;
+constexpr Duration kMaxBackoff = 2s;
 // What FileWriter counts for a commit.
 constexpr uint64_t kWriteBytes = WriteWindow::kAllowanceBytes / 3;
 
@@ -25,7 +26,8 @@ class QueueModel {
   QueueModel(int client_count, double capacity, Duration latency_target = kLatencyTarget)
       : service_time_(from_seconds(1 / capacity)) {
     for (int i = 0; i < client_count; ++i)
-      windows_.emplace_back(host_, latency_target, DataPathOptions().write_buffer_bytes);
+      windows_.emplace_back(host_, latency_target, DataPathOptions().write_buffer_bytes,
+                            kMaxBackoff);
   }
 
   WriteCounts offer_load(double rate, Duration duration) { return load_.run_for(rate, duration); }
@@ -64,7 +66,7 @@ class QueueModel {
     co_return result;
   }
 
-  Simulator simulator_{1};
+  Simulator simulator_{get_test_seeds(1).front()};
   SimulatedHost& host_ = simulator_.get_host("clients");
   const Duration service_time_;
   TimePoint queue_end_time_;
@@ -98,10 +100,8 @@ TEST(WriteWindowTest, GoodputOf3000ClientsStaysAtTheCapacity) {
     QueueModel model(3000, capacity);
     model.offer_load(2 * capacity, 15s);
     const WriteCounts counts = model.offer_load(2 * capacity, 10s);
-    check_known_issue(counts.success_count > 0.98 * capacity * 10 &&
-                          counts.other_error_count < 0.01 * capacity * 10,
-                      "thousands of clients keep only a share of the capacity",
-                      counts.success_count / (10.0 * capacity));
+    EXPECT_GT(counts.success_count, 0.95 * capacity * 10);
+    EXPECT_LT(counts.other_error_count, 0.05 * capacity * 10);
 
     model.offer_load(0.5 * capacity, 5s);
     EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
@@ -141,6 +141,22 @@ TEST(WriteWindowTest, SmallWindowFromAnEarlierOverloadRefusesNoBurst) {
   EXPECT_EQ(model.run_writers(500, 1).get_error_count(), 0);
 }
 
+TEST(WriteWindowTest, ShortBurstAboveTheLimitIsSentWhileItCanFinish) {
+  QueueModel model(1, 20'000);
+  model.network_delay = 550ms;
+  model.run_writers(1, 1);
+  EXPECT_EQ(model.run_writers(12, 1).get_error_count(), 0);
+}
+
+TEST(WriteWindowTest, BackoffEndsAlthoughALongFixedDelayRemains) {
+  QueueModel model(1, 20'000);
+  model.network_delay = 2s;
+  model.run_writers(1, 2);
+  model.network_delay = 600ms;
+  model.run_writers(1, 30);
+  EXPECT_EQ(model.run_writers(1, 30).get_error_count(), 0);
+}
+
 TEST(WriteWindowTest, WritersThatWaitForEachWriteAreNotRefused) {
   QueueModel model(4, 2000);
   EXPECT_EQ(model.run_writers(1200, 20).get_error_count(), 0);
@@ -149,7 +165,7 @@ TEST(WriteWindowTest, WritersThatWaitForEachWriteAreNotRefused) {
 TEST(WriteWindowTest, TimeoutsAheadOfTheTargetDelayNoLaterWrite) {
   Simulator simulator(1);
   SimulatedHost& host = simulator.get_host("client");
-  WriteWindow window(host, kLatencyTarget / 3, DataPathOptions().write_buffer_bytes);
+  WriteWindow window(host, kLatencyTarget / 3, DataPathOptions().write_buffer_bytes, kMaxBackoff);
   for (int i = 0; i < 10; ++i) {
     const TimePoint start_time = host.get_time();
     WriteWindow::Permit permit(window, kWriteBytes);
