@@ -34,3 +34,8 @@ set_target_properties(slow_table_reads PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PRO
 add_executable(tree_removal_benchmark tree_removal_benchmark.cpp)
 target_compile_options(tree_removal_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(tree_removal_benchmark PRIVATE quorumfs_test_support GTest::gtest)
+
+add_executable(metadata_load metadata_load.cpp)
+target_include_directories(metadata_load PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_compile_options(metadata_load PRIVATE ${quorumfs_warnings})
+target_link_libraries(metadata_load PRIVATE quorumfs_config CLI11::CLI11 GTest::gtest)
