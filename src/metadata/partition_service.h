@@ -3,6 +3,7 @@
 #include "cluster/cluster_view.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/options.h"
+#include "metadata/record_prefetch.h"
 #include "metadata/sessions/file_change.h"
 #include "metadata/sessions/session_registry.h"
 #include "metadata/state/partition.h"
@@ -25,7 +26,13 @@ struct ServiceContext {
 // replica uses it, and it reaches other partitions only by requests.
 class PartitionService final : public Partition {
  public:
+  using Prefetch = RecordPrefetch;
+
   PartitionService(const ServiceContext& context, Replica& replica, FeatureVersion max_version);
+
+  // Partition, which applies the commands, has no reference to the node.
+  bool is_apply_isolated() const override { return true; }
+  CommandPrefetcher get_command_prefetcher() const override { return Prefetch::prefetch_command; }
 
   const ServiceContext& get_context() const { return context_; }
   Replica& get_replica() const { return replica_; }

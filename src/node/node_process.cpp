@@ -120,6 +120,10 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
   }
   NodeOptions options = config.options;
   options.storage.core_count = ::get_nprocs();
+  if (const int core_count = get_usable_core_count(); core_count > 1) {
+    // Twice the cores, because a thread may wait for a cache miss.
+    options.replication.max_apply_thread_count = 2 * core_count;
+  }
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Node> node,
                           co_await start_node(std::move(environment), options, startup_thread_id));
   QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<void> endpoint,

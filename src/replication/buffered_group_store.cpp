@@ -41,6 +41,10 @@ BufferedGroupStore::BufferedGroupStore(ReplicaStorage& storage, uint64_t data_id
                                        KeyValueStore::DiskReadRunner runner)
     : storage_(storage),
       reader_(storage.get_store().create_reader([this, runner = std::move(runner)](auto read) {
+        if (is_isolated_) {
+          ++isolated_miss_count_;
+          return read();
+        }
         is_reading_disk_ = true;
         runner(read);
         is_reading_disk_ = false;
@@ -63,7 +67,7 @@ std::optional<std::string_view> BufferedGroupStore::get_view(std::string_view ke
   }
   Result<std::optional<std::string>> value = reader_->get(search_key.key);
   if (!value) {
-    std::ignore = storage_.check_result(Failure(std::move(value.error())));
+    record_result(Failure(std::move(value.error())));
     return std::nullopt;
   }
   value_buffer_ = std::move(*value);
@@ -103,8 +107,8 @@ void BufferedGroupStore::scan_interruptibly(std::string_view begin, std::string_
     visit_changes_before(resume_key);
     return is_running = is_running && gap_handler(resume_key.substr(prefix_.size()));
   };
-  std::ignore = storage_.check_result(reader_->scan_interruptibly(
-      stored_begin, stored_end, std::cref(visit_stored_record), std::cref(handle_gap)));
+  record_result(reader_->scan_interruptibly(stored_begin, stored_end,
+                                            std::cref(visit_stored_record), std::cref(handle_gap)));
   visit_changes_before(stored_end);
 }
 
@@ -116,16 +120,38 @@ void BufferedGroupStore::erase(std::string_view key) { set_value(key, std::nullo
 
 void BufferedGroupStore::set_value(std::string_view key, std::optional<std::string> value) {
   const SearchKey search_key = make_search_key(key);
+  uint64_t byte_count = get_buffered_bytes();
   auto slot = changes_.lower_bound(search_key);
   if (slot == changes_.end() || SlotOrder()(search_key, *slot)) {
     slot = changes_.insert(
         slot, {search_key.head, std::make_unique<Change>(std::string(search_key.key))});
-    buffered_bytes_ += kChangeOverheadBytes + search_key.key.size();
+    byte_count += kChangeOverheadBytes + search_key.key.size();
   }
   Change& change = *slot->change;
-  if (change.value) buffered_bytes_ -= change.value->size();
-  if (value) buffered_bytes_ += value->size();
+  if (change.value) byte_count -= change.value->size();
+  if (value) byte_count += value->size();
   change.value = std::move(value);
+  buffered_bytes_.store(byte_count, std::memory_order_relaxed);
+}
+
+void BufferedGroupStore::record_result(Result<void> result) const {
+  if (result) return;
+  if (!is_isolated_) {
+    std::ignore = storage_.check_result(std::move(result));
+  } else if (!isolated_failure_) {
+    isolated_failure_ = std::move(result.error());
+  }
+}
+
+void BufferedGroupStore::begin_isolation() {
+  isolated_failure_ = storage_.get_failure();
+  is_isolated_ = true;
+}
+
+uint64_t BufferedGroupStore::end_isolation() {
+  is_isolated_ = false;
+  if (isolated_failure_) record_result(Failure(*isolated_failure_));
+  return std::exchange(isolated_miss_count_, 0);
 }
 
 std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {

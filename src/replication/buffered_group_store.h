@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -24,18 +25,26 @@ class BufferedGroupStore final : public GroupStore {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
   void scan_interruptibly(std::string_view begin, std::string_view end, const Visitor& visitor,
                           const GapHandler& gap_handler) const override;
-  bool has_failed() const override { return storage_.get_failure().has_value(); }
+  bool has_failed() const override {
+    return (is_isolated_ ? isolated_failure_ : storage_.get_failure()).has_value();
+  }
   void put(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
 
-  // Returns the approximate memory of the changes since begin_flush().
-  uint64_t get_buffered_bytes() const { return buffered_bytes_; }
+  // Returns the approximate memory of the changes since begin_flush(). Thread-safe.
+  uint64_t get_buffered_bytes() const { return buffered_bytes_.load(std::memory_order_relaxed); }
   // Returns the buffered changes. Their views stay valid, on any thread, until end_flush().
   std::vector<KeyValueUpdate> begin_flush();
   // Reports that the key-value store has the result of begin_flush().
   void end_flush();
   // Drops the buffered changes and switches to other records. Not during a flush.
   void reset(uint64_t data_id);
+
+  // Between these two calls, which the event loop makes, one other thread may use the methods of
+  // GroupStore instead of the loop. A cache miss then blocks that thread.
+  void begin_isolation();
+  // Reports a failed read to the storage, and returns the number of cache misses.
+  uint64_t end_isolation();
 
  private:
   struct Change {
@@ -72,6 +81,7 @@ class BufferedGroupStore final : public GroupStore {
   // The result is valid until the next call.
   SearchKey make_search_key(std::string_view key) const;
   void set_value(std::string_view key, std::optional<std::string> value);
+  void record_result(Result<void> result) const;
 
   ReplicaStorage& storage_;
   std::unique_ptr<KeyValueReader> reader_;
@@ -79,7 +89,10 @@ class BufferedGroupStore final : public GroupStore {
   std::string prefix_;
   Changes changes_;
   Changes flushing_changes_;
-  uint64_t buffered_bytes_ = 0;
+  std::atomic<uint64_t> buffered_bytes_ = 0;
+  bool is_isolated_ = false;
+  uint64_t isolated_miss_count_ = 0;
+  mutable std::optional<Error> isolated_failure_;
   mutable std::string key_buffer_;
   mutable std::optional<std::string> value_buffer_;
 };

@@ -40,6 +40,8 @@ class GroupHost {
   // Serves `method` for the groups whose state machine is a `Machine`. Callers use GroupClient.
   // `handler` is called as handler(Replica&, Machine&, Request, RequestContext) and returns
   // Task<Result<Response>>. It lives as long as the RpcServer, so it may capture.
+  // While a replica has frequent cache misses, Machine::Prefetch::prefetch_request(request, reader)
+  // runs first, if it exists.
   template <typename Machine, typename Request, typename Response, typename Handler>
   void register_handler(GroupMethod<Request, Response> method, Handler handler) {
     rpc_server_.register_handler(
@@ -60,6 +62,15 @@ class GroupHost {
                                    route.replica->get_group_id());
             }
             co_return std::move(*forwarded);
+          }
+          if constexpr (requires(const PrefetchReader& reader) {
+                          Machine::Prefetch::prefetch_request(request, reader);
+                        }) {
+            if (has_frequent_cache_misses(*route.replica)) {
+              co_await prefetch_records(*route.replica, [request](const PrefetchReader& reader) {
+                Machine::Prefetch::prefetch_request(request, reader);
+              });
+            }
           }
           QFS_CO_RETURN_IF_ERROR(check_not_stalled(*route.replica));
           const auto run_handler = [&]() -> Task<Result<Response>> {
@@ -139,6 +150,9 @@ class GroupHost {
 
   // Also replaces `context.principal` if a node has forwarded the request.
   Task<Result<Route>> route_request(RequestContext& context, Routing routing);
+  static bool has_frequent_cache_misses(Replica& replica);
+  static Task<void> prefetch_records(Replica& replica,
+                                     std::function<void(const PrefetchReader&)> function);
   // Errors: kUnavailable.
   static Result<void> check_not_stalled(Replica& replica);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);

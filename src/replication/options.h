@@ -24,6 +24,8 @@ struct ReplicationOptions : raft::Options {
   uint32_t max_pending_proposals = 8192;
   // Per replica: background proposals beyond this many unapplied ones wait.
   uint32_t max_background_proposals = 2;
+  // Per node: threads on which followers apply large batches. It has no key, but follows the cores.
+  uint32_t max_apply_thread_count = 0;
   bool is_leader_balancing_enabled = true;
 
   template <typename Visitor>

@@ -1,4 +1,4 @@
-// The part of RaftReplica that drives the consensus and the state machine.
+// The part of RaftReplica that drives the consensus.
 #include "replication/raft_replica.h"
 
 #include "common/log.h"
@@ -7,19 +7,6 @@
 namespace quorumfs {
 namespace {
 
-// Entries that no proposal waits for are applied in slices, which bound the time for which that
-// blocks the event loop. A slice grows with the backlog, because a busy loop has few iterations.
-constexpr uint64_t kMinApplySliceLength = 256;
-constexpr uint64_t kMaxApplySliceLength = 2048;
-constexpr uint64_t kApplySliceBacklogDivisor = 4;
-// A follower without readers applies once this many entries, or this much time, have accumulated.
-constexpr uint64_t kLazyApplyEntryCount = 64;
-constexpr Duration kLazyApplyDelay = 20ms;
-// Applying pauses at this multiple of write_buffer_bytes, until the store has caught up.
-constexpr uint64_t kWriteBufferLimitFactor = 16;
-// With more unapplied committed entries, a follower acknowledges no further ones. That bounds its
-// log, which every descriptor contains.
-constexpr uint64_t kMaxApplyBacklog = 2 * kApplySliceBacklogDivisor * kMaxApplySliceLength;
 // Bounds the time for which freeing entries blocks the event loop.
 constexpr uint64_t kMaxDiscardedEntryCount = 16384;
 // Saturated voters keep their leader, because an election under load only adds to it.
@@ -45,10 +32,6 @@ bool check_leader_connection(raft::Consensus& consensus, const MessageBatcher& b
   if (batcher.is_connected(consensus.get_leader_id())) return true;
   consensus.handle_leader_disconnection();
   return false;
-}
-
-bool is_write_buffer_full(const BufferedGroupStore& store, const ReplicationOptions& options) {
-  return store.get_buffered_bytes() >= kWriteBufferLimitFactor * options.write_buffer_bytes;
 }
 
 }  // namespace
@@ -110,15 +93,6 @@ void RaftReplica::cancel_tasks() {
   journal_task_.cancel_all();
 }
 
-void RaftReplica::run_disk_read(absl::FunctionRef<void()> read) {
-  runtime_.get_metrics()
-      .get_counter("raft_disk_reads_total", "Cache misses that blocked a replica")
-      .Increment();
-  const auto& map = environment_.cluster_view.get_map();
-  if (pinned_maps_.empty() || pinned_maps_.back() != map) pinned_maps_.push_back(map);
-  if (!strand_.block_on_task(environment_.storage.get_disk().run_urgent_read(read))) read();
-}
-
 // No other item of the strand may see a leadership that has ended.
 void RaftReplica::handle_strand_unblocked() {
   pinned_maps_.clear();
@@ -151,12 +125,10 @@ void RaftReplica::advance() {
   const TimePoint backlog_time = std::max(runtime_.get_request_queue().get_last_long_backlog_time(),
                                           runtime_.get_input_queue().get_last_long_backlog_time());
   consensus_.set_saturated(runtime_.get_time() < backlog_time + kSaturationPeriod);
-  consensus_.set_acknowledgements_paused(consensus_.get_commit_index() - applied_index_ >
-                                         kMaxApplyBacklog);
+  consensus_.set_acknowledgements_paused(is_apply_backlog_full());
   // The store accepts no write while its file system is full, although the journal does.
-  const bool is_apply_stalled =
-      is_write_buffer_full(store_, environment_.options) &&
-      runtime_.get_time() - last_apply_time_ >= environment_.options.election_timeout;
+  const bool is_apply_stalled = is_write_buffer_full() && runtime_.get_time() - last_apply_time_ >=
+                                                              environment_.options.election_timeout;
   if (is_stalled() || is_apply_stalled) {
     consensus_.demote_until(runtime_.get_time() + environment_.options.demotion_period);
   }
@@ -172,6 +144,7 @@ void RaftReplica::advance() {
   send_messages();
   const uint64_t read_id = consensus_.get_confirmed_read().read_id;
   if (std::exchange(announced_read_id_, read_id) != read_id) read_progressed_.notify_all();
+  prefetch_entries();
   schedule_apply();
   discard_applied_entries();
   update_leadership();
@@ -216,69 +189,6 @@ void RaftReplica::send_messages() {
     }
   }
   outgoing_messages_.clear();
-}
-
-void RaftReplica::schedule_apply() {
-  const uint64_t backlog = consensus_.get_commit_index() - applied_index_;
-  if (backlog == 0 || apply_callback_.is_scheduled()) return;
-  const TimePoint now = runtime_.get_time();
-  if (consensus_.get_leader() != nullptr || !pending_proposals_.empty() ||
-      applied_index_ < consensus_.get_confirmed_read().index) {
-    strand_.run_work_item(apply_callback_);
-  } else if (backlog >= kLazyApplyEntryCount || now - last_apply_time_ >= kLazyApplyDelay) {
-    // A timer, so that acknowledgements and journal writes leave first.
-    runtime_.schedule_at(apply_callback_, now);
-  }
-}
-
-// Accepted proposals are never deferred: the loop would accept new ones faster than it ends them.
-uint64_t RaftReplica::get_apply_limit() const {
-  const uint64_t commit_index = consensus_.get_commit_index();
-  if (!pending_proposals_.empty()) return commit_index;
-  const uint64_t slice_length =
-      std::clamp((commit_index - applied_index_) / kApplySliceBacklogDivisor, kMinApplySliceLength,
-                 kMaxApplySliceLength);
-  return std::min(commit_index, applied_index_ + slice_length);
-}
-
-void RaftReplica::apply_entries() {
-  const uint64_t write_buffer_bytes = environment_.options.write_buffer_bytes;
-  const uint64_t last_index = get_apply_limit();
-  const bool was_paused = is_write_buffer_full(store_, environment_.options);
-  while (applied_index_ < last_index && !is_stopped() &&
-         !is_write_buffer_full(store_, environment_.options)) {
-    apply_entry(applied_index_ + 1);
-    ++applied_index_;
-  }
-  if (is_stopped()) return;
-  if (!was_paused) last_apply_time_ = runtime_.get_time();
-  read_progressed_.notify_all();
-  if (applied_index_ == last_index && last_index < consensus_.get_commit_index()) {
-    runtime_.schedule_at(apply_callback_, last_apply_time_);
-  }
-  if (store_.get_buffered_bytes() >= write_buffer_bytes && !is_flushing_write_buffer_) {
-    is_flushing_write_buffer_ = true;
-    state_tasks_.spawn(flush_write_buffer());
-  }
-  if (consensus_.get_leader() != nullptr && !is_leader()) update_consensus();
-}
-
-void RaftReplica::apply_entry(uint64_t index) {
-  const raft::LogEntry entry = consensus_.get_log().get_entry(index);
-  const raft::LogPosition position{entry.term, index};
-  // Terms never decrease along the log, so these proposals can no longer be committed.
-  while (!pending_proposals_.empty() && pending_proposals_.front().position < position) {
-    complete_proposal(make_error(ErrorCode::kUnavailable,
-                                 "group_id={}: a new leader discarded the command",
-                                 get_group_id()));
-  }
-  if (entry.kind != raft::EntryKind::kCommand) return;
-  const auto is_result_needed = [&] {
-    return !pending_proposals_.empty() && pending_proposals_.front().position == position;
-  };
-  std::string result =
-      state_machine_->apply_command(entry.data.get_view(), {index, is_result_needed()});
-  if (is_result_needed() && !is_stopped()) complete_proposal(std::move(result));
 }
 
 void RaftReplica::discard_applied_entries() {

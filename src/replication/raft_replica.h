@@ -2,12 +2,14 @@
 
 #include <deque>
 
+#include "io/runtime/compute_pool.h"
 #include "raft/consensus.h"
 #include "replication/buffered_group_store.h"
 #include "replication/commit_time_estimator.h"
 #include "replication/group_host.h"
 #include "replication/message_batcher.h"
 #include "replication/slow_journal_table.h"
+#include "replication/store_prefetcher.h"
 
 namespace quorumfs {
 
@@ -25,6 +27,8 @@ struct ReplicaEnvironment {
   std::deque<GroupHost::LeaderTask> leader_tasks;
   // The size of the replicas' logs beyond `options.retained_log_bytes` each.
   uint64_t catch_up_log_bytes = 0;
+  ComputePool apply_threads{runtime, options.max_apply_thread_count};
+  StorePrefetcher prefetcher{runtime, storage};
 };
 
 // Connects one group's raft::Consensus to the journal, the network and the state machine.
@@ -83,6 +87,9 @@ class RaftReplica final : public Replica {
   bool is_stalled() const {
     return strand_.get_blocked_duration() >= environment_.options.election_timeout;
   }
+  bool has_frequent_cache_misses() const { return cache_miss_rate_.is_high(runtime_.get_time()); }
+  // See StorePrefetcher::start_prefetch().
+  std::shared_ptr<Event> start_prefetch(StorePrefetcher::Function function);
   // True if this replica does not lead, and has answered the proposals that it appended.
   bool has_handed_over() const {
     return consensus_.get_leader() == nullptr && pending_proposals_.empty();
@@ -108,17 +115,25 @@ class RaftReplica final : public Replica {
   };
 
   // raft_replica.cpp
-  void run_disk_read(absl::FunctionRef<void()> read);
   void handle_strand_unblocked();
   void cancel_tasks();
   void advance();
   void send_messages();
+  void discard_applied_entries();
+  void update_leadership();
+
+  // raft_replica_apply.cpp
+  void run_disk_read(absl::FunctionRef<void()> read);
+  void record_cache_misses(uint64_t miss_count);
+  void prefetch_entries();
+  bool is_write_buffer_full() const;
+  bool is_apply_backlog_full() const;
+  bool can_apply_on_thread() const;
   void schedule_apply();
   uint64_t get_apply_limit() const;
   void apply_entries();
+  void apply_entries_on_thread(uint64_t last_index);
   void apply_entry(uint64_t index);
-  void discard_applied_entries();
-  void update_leadership();
 
   // raft_replica_requests.cpp
   Failure make_unavailable_error() const;
@@ -162,6 +177,8 @@ class RaftReplica final : public Replica {
   std::deque<uint64_t> journal_sequences_;
   std::vector<raft::OutgoingMessage> outgoing_messages_;
   TimePoint last_apply_time_;
+  CacheMissRate cache_miss_rate_;
+  uint64_t prefetched_index_ = 0;
 
   // The term in which the state machine was told that it leads, or 0.
   uint64_t leadership_term_ = 0;

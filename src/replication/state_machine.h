@@ -6,6 +6,8 @@
 
 namespace quorumfs {
 
+class PrefetchReader;
+
 struct ApplyContext {
   // Increases with every command, with gaps. The same on every replica.
   uint64_t log_index = 0;
@@ -24,6 +26,13 @@ class StateMachine {
   // are atomic, and must depend only on the store, `command` and `context.log_index`. It blocks
   // the event loop, so its work must be bounded.
   virtual std::string apply_command(std::string_view command, const ApplyContext& context) = 0;
+
+  // True if, on a follower, apply_command() uses nothing but the store, the members that only the
+  // strand uses, and the notification of WaitQueues. It may then run on another thread.
+  virtual bool is_apply_isolated() const { return false; }
+  // Reads the records that applying `command` will probably read.
+  using CommandPrefetcher = void (*)(std::string_view command, const PrefetchReader& reader);
+  virtual CommandPrefetcher get_command_prefetcher() const { return nullptr; }
 
   // Puts the changes that apply_command() has kept in memory into the store. Called between
   // commands, before the store is persisted or copied.

@@ -303,7 +303,18 @@ Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
 
 Task<void> SimulatedDisk::run_on_urgent_worker(std::function<void()> function) {
   while (are_urgent_reads_hung_) co_await hang_ended_.wait();
-  co_await run_on_worker(std::move(function));
+  co_await run_on_worker([&] {
+    is_in_urgent_read_ = true;
+    function();
+    is_in_urgent_read_ = false;
+  });
+}
+
+void SimulatedDisk::enable_cold_cache() {
+  is_key_uncached_ = [this](std::string_view key) {
+    if (is_in_urgent_read_) cached_keys_.emplace(key);
+    return !cached_keys_.contains(key);
+  };
 }
 
 Task<void> SimulatedDisk::wait_for_latency() {

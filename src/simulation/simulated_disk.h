@@ -45,6 +45,8 @@ class SimulatedDisk final : public Disk {
   void set_uncached_keys(std::function<bool(std::string_view key)> predicate) {
     is_key_uncached_ = std::move(predicate);
   }
+  // Makes every key uncached until a run_urgent_read() has read it.
+  void enable_cold_cache();
   // Reads that overlap [begin, end) of the file at `path` fail with kIoError, until the next call.
   void fail_file_reads(const std::string& path, uint64_t begin, uint64_t end);
   // Opening or removing the file at `path` fails with kIoError, as with a corrupt inode.
@@ -92,6 +94,8 @@ class SimulatedDisk final : public Disk {
   uint64_t remaining_operations_ = UINT64_MAX;
   uint64_t capacity_bytes_ = uint64_t{64} << 30;
   std::function<bool(std::string_view key)> is_key_uncached_;
+  bool is_in_urgent_read_ = false;
+  std::set<std::string, std::less<>> cached_keys_;
   bool is_hung_ = false;
   bool are_urgent_reads_hung_ = false;
   WaitQueue hang_ended_;

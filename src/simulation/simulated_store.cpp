@@ -128,7 +128,7 @@ class SimulatedStore final : public KeyValueStore {
 
  private:
   void load_key(std::string_view key) const {
-    if (runner_ && is_key_uncached_(key)) runner_([] {});
+    if (is_key_uncached_ && is_key_uncached_(key) && runner_) runner_([] {});
   }
 
   Result<void> check_readable(std::string_view key) const {

@@ -131,7 +131,8 @@ class MetadataLoad {
       file.set_generation(1);
       const proto::Extent extent =
           make_extent(kWriteLength, client.last_sequence * 2048, kTestSegmentId + client_index);
-      co_return (co_await client.send_mutation(file.inode_id(), make_append(file, extent), deadline))
+      co_return (
+          co_await client.send_mutation(file.inode_id(), make_append(file, extent), deadline))
           .has_value();
     }
     const File& file = files_[request_index % files_.size()];

@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <fstream>
 #include <future>
 #include <random>
 
@@ -18,6 +19,8 @@ namespace {
 
 constexpr uint64_t kFilesPerDirectory = 1000;
 constexpr uint64_t kDirectoriesPerTable = 1000;
+// The files *.samples beside the tables list these for metadata_load.
+constexpr uint64_t kFilesPerSample = 50;
 constexpr uint64_t kFirstInodeCounter = 2;
 
 void check_status(const rocksdb::Status& status) {
@@ -73,14 +76,18 @@ class TableWriter {
 void write_directories(PartitionId id, uint64_t begin, uint64_t end, const std::string& path) {
   TableWriter entries(id, fmt::format("{}/{}.entries", path, begin));
   TableWriter inodes(id, fmt::format("{}/{}.inodes", path, begin));
+  std::ofstream samples(fmt::format("{}.{}.samples", path, begin));
   std::mt19937_64 random_engine(get_inode_id(id, begin));
   for (uint64_t index = begin; index < end; ++index) {
     inodes.put_inode(get_inode_id(id, index), S_IFDIR, random_engine());
     for (uint64_t number = 1; number <= kFilesPerDirectory; ++number) {
       const InodeId inode_id = get_inode_id(id, index, number);
-      entries.put_entry(get_inode_id(id, index),
-                        fmt::format("beauty.{:04}.{:08x}.exr", number, random_engine() >> 32),
-                        inode_id, S_IFREG);
+      const std::string name =
+          fmt::format("beauty.{:04}.{:08x}.exr", number, random_engine() >> 32);
+      entries.put_entry(get_inode_id(id, index), name, inode_id, S_IFREG);
+      if (number % kFilesPerSample == 0) {
+        samples << fmt::format("{} {} {}\n", get_inode_id(id, index), name, inode_id);
+      }
       inodes.put_inode(inode_id, S_IFREG, random_engine());
     }
   }

@@ -29,6 +29,10 @@ ComputePool::~ComputePool() = default;
 
 Task<void> ComputePool::run_computation(size_t byte_count, std::function<void()> computation) {
   if (!workers_ || byte_count < kMinHandOffBytes) co_return computation();
+  co_await run_on_thread(std::move(computation));
+}
+
+Task<void> ComputePool::run_on_thread(std::function<void()> computation) {
   const auto submit = [this](auto job) { workers_->threads.submit(std::move(job)); };
   co_await run_cancellable_job(workers_->loop, submit, std::move(computation));
 }

@@ -19,6 +19,9 @@ class ComputePool {
   // Runs `computation`, which processes about `byte_count` bytes; in the caller if a hand-off would
   // cost more. Cancellation waits for it to return, so it may refer to the caller's memory.
   Task<void> run_computation(size_t byte_count, std::function<void()> computation);
+  // The same for a computation that is always worth a hand-off. Requires has_threads().
+  Task<void> run_on_thread(std::function<void()> computation);
+  bool has_threads() const { return workers_ != nullptr; }
 
  private:
   struct Workers;

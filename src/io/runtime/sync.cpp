@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "io/runtime/deferred_notifications.h"
+
 namespace quorumfs {
 
 void WaitQueue::Awaiter::await_suspend(std::coroutine_handle<> handle) {
@@ -12,13 +14,14 @@ void WaitQueue::Awaiter::await_suspend(std::coroutine_handle<> handle) {
 }
 
 void WaitQueue::notify_one() {
-  if (waiters_.empty()) return;
+  if (DeferredNotifications::try_defer(*this) || waiters_.empty()) return;
   auto& waiter = static_cast<Awaiter&>(waiters_.front());
   waiter.is_notified_ = true;
   waiter.runtime_->schedule(waiter);
 }
 
 void WaitQueue::notify_all() {
+  if (DeferredNotifications::try_defer(*this)) return;
   while (!waiters_.empty()) notify_one();
 }
 

@@ -62,7 +62,8 @@ struct KeyValueUpdate {
 // inside Disk::run().
 class KeyValueStore : public KeyValueReader {
  public:
-  // Calls its argument once, on any thread, and then returns.
+  // Calls its argument once, on any thread, and then returns. If it omits the call, the result of
+  // the read is unspecified.
   using DiskReadRunner = std::function<void(absl::FunctionRef<void()>)>;
 
   // Returns a view of the current contents that passes each step that waits for the disk to

@@ -62,5 +62,22 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
   }
 }
 
+TEST(BufferedGroupStoreTest, ReadErrorDuringIsolationReachesTheStorageAtItsEnd) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("node");
+  int failure_count = 0;
+  ReplicaStorage storage(host, host.get_disk(), [&] { ++failure_count; });
+  ASSERT_TRUE(is_ok(storage.open({.journal_bytes = 256 << 10, .restart_reserve_bytes = 0})));
+  host.get_disk().fail_store_reads("replication/store", [](auto) { return true; });
+  host.get_disk().set_uncached_keys([](auto) { return true; });
+  BufferedGroupStore store(storage, 7, [](auto) { FAIL(); });
+  store.begin_isolation();
+  EXPECT_EQ(store.get("key"), std::nullopt);
+  EXPECT_TRUE(store.has_failed());
+  EXPECT_EQ(failure_count, 0);
+  EXPECT_EQ(store.end_isolation(), 1);
+  EXPECT_EQ(failure_count, 1);
+}
+
 }  // namespace
 }  // namespace quorumfs

@@ -1,5 +1,6 @@
 // Reads of the replicas' store that wait for the disk.
 #include "replicated_cluster.h"
+#include "support/open_loop_load.h"
 
 namespace quorumfs {
 namespace {
@@ -39,6 +40,39 @@ TEST_F(CacheMissTest, BatchOfMissesLongerThanTheElectionTimeoutCausesNoElection)
   ASSERT_TRUE(cluster_.wait_until_converged());
   EXPECT_EQ(cluster_.get_status(1).term(), term);
   EXPECT_EQ(cluster_.read_records(1), cluster_.read_records(2));
+}
+
+TEST_F(CacheMissTest, FrequentMissesOfRequestsAndEntriesDoNotBlockTheReplicas) {
+  constexpr int kKeysPerSecond = 1000;
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    cluster_.get_host(node_id).get_disk().enable_cold_cache();
+  }
+  int key_count = 0;
+  const auto insert_key = [&]() -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await cluster_.insert_async(fmt::format("predictable{}", ++key_count)));
+    co_return Result<void>();
+  };
+  OpenLoopLoad load(cluster_.client_host, std::ref(insert_key));
+  EXPECT_EQ(load.run_for(kKeysPerSecond, 2s).get_error_count(), 0);
+  cluster_.simulator.run_for(100ms);
+  ASSERT_TRUE(cluster_.wait_until_converged());
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    EXPECT_GT(cluster_.get_metric(node_id, "raft_prefetches_total"), key_count * 8 / 10);
+    EXPECT_LT(cluster_.get_metric(node_id, "raft_disk_reads_total"), key_count / 4);
+    EXPECT_EQ(cluster_.read_records(node_id), cluster_.read_records(1));
+  }
+}
+
+TEST_F(CacheMissTest, LeaderWithHungPrefetchesHandsOver) {
+  const NodeId node_id = cluster_.find_leader();
+  cluster_.get_host(node_id).get_disk().enable_cold_cache();
+  for (int i = 0; i < 60; ++i) ASSERT_TRUE(is_ok(cluster_.insert(fmt::format("predictable{}", i))));
+  ASSERT_GT(cluster_.get_metric(node_id, "raft_prefetches_total"), 0);
+  cluster_.get_host(node_id).get_disk().set_urgent_reads_hung(true);
+  EXPECT_TRUE(is_ok(cluster_.insert("predictable")));
+  EXPECT_NE(cluster_.find_leader(), node_id);
+  cluster_.crash_node(node_id);
 }
 
 TEST_F(CacheMissTest, WriteOvertakesQueuedQueries) {

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "replication/lineage.h"
+#include "replication/prefetch_reader.h"
 
 namespace quorumfs {
 namespace {
@@ -13,6 +14,13 @@ using Record = proto::KeyValueRecord;
 // Keeps its counter in memory between flushes, as the metadata service does with hot records.
 class InsertionTable final : public StateMachine {
  public:
+  // Only keys with this prefix are prefetched, so that tests can also cause serial cache misses.
+  struct Prefetch {
+    static void prefetch_request(const Record& record, const PrefetchReader& reader) {
+      if (record.key().starts_with("predictable")) reader.load_record("key/" + record.key());
+    }
+  };
+
   explicit InsertionTable(GroupStore& store) : store_(store) { handle_snapshot_installed(); }
 
   std::string apply_command(std::string_view command, const ApplyContext& context) override {
@@ -24,6 +32,14 @@ class InsertionTable final : public StateMachine {
     store_.put(fmt::format("padding/{}", count_), record.value());
     store_.erase(fmt::format("padding/{}", count_ / 2));
     return number;
+  }
+
+  CommandPrefetcher get_command_prefetcher() const override {
+    return [](std::string_view command, const PrefetchReader& reader) {
+      Record record;
+      QFS_CHECK(record.ParseFromString(std::string(command)));
+      Prefetch::prefetch_request(record, reader);
+    };
   }
 
   void flush_to_store() override { store_.put("count", std::to_string(count_)); }

@@ -1,0 +1,95 @@
+#include "metadata/record_prefetch.h"
+
+#include "metadata/operations/operation.h"
+#include "metadata/state/command_codec.h"
+#include "metadata/state/keys.h"
+#include "replication/prefetch_reader.h"
+
+namespace quorumfs {
+namespace {
+
+// Bounds the work for a request that validation will refuse.
+constexpr int kMaxPrefetchedInodeCount = 1024;
+
+// With an `extent_offset`, also loads the extents from that file offset on.
+void prefetch_inode(const PrefetchReader& reader, InodeId inode_id,
+                    std::optional<uint64_t> extent_offset = std::nullopt) {
+  const auto value = reader.load_record(keys::FixedKey(keys::kInodeTag, inode_id));
+  proto::InodeRecord inode;
+  if (!extent_offset || !value || !inode.ParseFromString(*value) ||
+      *extent_offset >= inode.attributes().size()) {
+    return;
+  }
+  const InodeId owner_id = get_original_inode_id(inode);
+  reader.load_range_start(
+      keys::FixedKey(keys::kExtentTag, owner_id, inode.lowest_layer(), *extent_offset),
+      keys::FixedKey(keys::kExtentTag, owner_id, UINT32_MAX));
+}
+
+void prefetch_entry(const PrefetchReader& reader, EntryName name,
+                    std::optional<uint64_t> extent_offset = std::nullopt) {
+  const auto value = reader.load_record(keys::make_entry_key(name.directory_id, name.name));
+  if (proto::DirectoryEntry entry; value && entry.ParseFromString(*value)) {
+    prefetch_inode(reader, entry.inode_id(), extent_offset);
+  }
+}
+
+}  // namespace
+
+void RecordPrefetch::prefetch_request(const proto::MutationRequest& request,
+                                      const PrefetchReader& reader) {
+  const MutationTargets targets = list_targets(request);
+  if (targets.unlinked_entries.size() > kMaxPrefetchedInodeCount) return;
+  if (targets.changed_file) {
+    const proto::CommitWrite& write = request.commit_write();
+    const bool may_overwrite = request.has_commit_write() && !write.is_append();
+    prefetch_inode(reader, targets.changed_file->inode_id,
+                   may_overwrite ? std::optional(write.offset()) : std::nullopt);
+  }
+  if (targets.linked_inode_id) prefetch_inode(reader, *targets.linked_inode_id);
+  if (targets.created_entry) {
+    prefetch_inode(reader, targets.created_entry->directory_id);
+    prefetch_entry(reader, *targets.created_entry);
+  }
+  for (const EntryName& name : targets.unlinked_entries) {
+    prefetch_inode(reader, name.directory_id);
+    prefetch_entry(reader, name, /*extent_offset=*/0);
+  }
+}
+
+void RecordPrefetch::prefetch_request(const proto::LookupRequest& request,
+                                      const PrefetchReader& reader) {
+  prefetch_entry(reader, {request.directory_id(), request.name()});
+}
+
+void RecordPrefetch::prefetch_request(const proto::GetAttributesRequest& request,
+                                      const PrefetchReader& reader) {
+  if (request.inode_ids_size() > kMaxPrefetchedInodeCount) return;
+  for (const InodeId inode_id : request.inode_ids()) prefetch_inode(reader, inode_id);
+}
+
+void RecordPrefetch::prefetch_request(const proto::ReadExtentsRequest& request,
+                                      const PrefetchReader& reader) {
+  if (request.queries_size() > kMaxPrefetchedInodeCount) return;
+  for (const proto::ExtentQuery& query : request.queries()) {
+    prefetch_inode(reader, query.inode_id(), query.offset());
+  }
+}
+
+void RecordPrefetch::prefetch_request(const proto::ReadDirectoryRequest& request,
+                                      const PrefetchReader& reader) {
+  prefetch_inode(reader, request.directory_id());
+  reader.load_range_start(keys::make_entry_key(request.directory_id(), request.start_after_name()),
+                          get_prefix_end(keys::make_entry_key(request.directory_id())));
+}
+
+void RecordPrefetch::prefetch_command(std::string_view command, const PrefetchReader& reader) {
+  proto::PartitionCommand parsed;
+  if (command.starts_with(kPartitionCommandFormat) &&
+      parsed.ParseFromArray(command.data() + 1, static_cast<int>(command.size() - 1)) &&
+      parsed.has_mutation()) {
+    prefetch_request(parsed.mutation(), reader);
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "replication/prefetch_reader.h"
+#include "replication/replica_storage.h"
+
+namespace quorumfs {
+
+// Decides whether a replica misses the cache so often that prefetching is worth a second lookup of
+// every key.
+class CacheMissRate {
+ public:
+  void record_misses(uint64_t miss_count, TimePoint now);
+  // True for 1 s after 20 misses within 100 ms.
+  bool is_high(TimePoint now) const { return now < high_end_time_; }
+
+ private:
+  TimePoint window_end_time_;
+  uint64_t window_miss_count_ = 0;
+  TimePoint high_end_time_;
+};
+
+// Loads blocks of a node's store in parallel, before the strands, which can wait for only one read
+// at a time, need them.
+class StorePrefetcher {
+ public:
+  // It may run twice, on any thread, so it must own all that it uses.
+  using Function = std::function<void(const PrefetchReader&)>;
+
+  StorePrefetcher(Runtime& runtime, ReplicaStorage& storage);
+
+  // Returns an event that is set once `function` has read the records under `data_id`. Returns null
+  // if they are cached already, or if too many prefetches are queued. The storage must be open.
+  std::shared_ptr<Event> start_prefetch(uint64_t data_id, Function function);
+
+ private:
+  Task<void> run_prefetch(std::string prefix, Function function, std::shared_ptr<Event> finished);
+
+  ReplicaStorage& storage_;
+  prometheus::Counter& prefetch_counter_;
+  Semaphore read_slots_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs
