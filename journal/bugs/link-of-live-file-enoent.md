@@ -32,3 +32,6 @@ The kernel is made to discard those replies. `fuse_do_getattr` fills `stat` from
 **Cost.** One barrier at the first lookup or GETATTR after the removal of one of several links. With `attribute_timeout_ms`, a lookup for each removal or rename whose node is unknown.
 
 **Rejected by reading.** Always reporting a higher count in lookups: the last `unlink` would not reach 0, so inotify would omit `IN_DELETE_SELF`.
+
+**The same gap elsewhere.** A refresh waits in the same way for the caller of a SETATTR, LINK or CREATE. It now also requires a state other than `R`, or another voluntary context switch.
+That fix is by reading: no test can delay a wakeup, and a second run of the pipe experiment showed none in 30,000 trials.

@@ -9,3 +9,5 @@ The likeliest cause is the known issue `directory-cache-after-pause`: the kernel
 directory's attributes when the caller next runs, so a caller that was not scheduled skips the GETATTR.
 That is a guess. Twelve repetitions passed. So did 56 moves with 30 calls each, 20 of them with six busy
 processes on the caller's core. The test is unchanged.
+
+A later loop of 238 moves, with six busy processes on the caller's core, did not repeat it either.

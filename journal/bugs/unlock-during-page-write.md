@@ -10,6 +10,6 @@ The page's next write conflicted.
 **Fix.** An unlock keeps the copies of pages whose write is in progress. Never removing a copy at an unlock would be simpler, but costs 4 KiB for each page that was ever locked.
 
 **A second cause.** One of 560 files still failed. A truncation within a copied page left the old tail in the copy and in the checksum. That was harmless until an unlock removed the copy.
-A truncation now keeps and shortens the copy.
+A truncation now keeps and shortens the copy. None of about 450 files failed afterwards, which is too few to exclude a cause as rare as the second.
 
 **Tests.** `PageWriterTest.UnlockDuringThePageWriteOfItsRangeCausesNoConflict` and `test_unlocks_during_page_writes_cause_no_conflict`.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "fuse/caller/thread_files.h"
 #include "fuse/nodes/link_removal.h"
 
 namespace quorumfs {
@@ -15,6 +16,7 @@ constexpr uint64_t kDirectorySizeBytes = 4096;
 constexpr Duration kRecentLookupLifetime = 10ms;
 // How long a caller may take to run after its reply.
 constexpr Duration kMaxSchedulingDelay = 10s;
+constexpr Duration kWakeupPollInterval = 100us;
 
 timespec to_timespec(int64_t time_ns) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
@@ -26,6 +28,22 @@ double get_cache_seconds(MountContext& context, const FileAttributes& attributes
   const TimePoint expiry =
       std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
   return std::max(to_seconds(expiry - context.get_time()), 0.0);
+}
+
+// Returns the call in which a woken thread sleeps again. While its wakeup is in progress, the file
+// `syscall` still shows its old call, but its state is already R.
+Task<SystemCall> read_call_after_wakeup(MountContext& context, pid_t thread_id) {
+  constexpr std::string_view kSleepCountLabel = "\nvoluntary_ctxt_switches:";
+  const uint64_t sleep_count = parse_field(read_thread_file(thread_id, "status"), kSleepCountLabel);
+  while (true) {
+    const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+    const std::string status = read_thread_file(thread_id, "status");
+    if (call.number == SystemCall::kUnknown || status.find("\nState:\tR") == std::string::npos ||
+        parse_field(status, kSleepCountLabel) != sleep_count) {
+      co_return call;
+    }
+    co_await context.client.get_runtime().sleep_for(kWakeupPollInterval);
+  }
 }
 
 }  // namespace
@@ -133,7 +151,7 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
   const Deadline deadline = reply_time + kMaxSchedulingDelay;
   if (context.get_time() >= deadline) co_return;
   const std::optional<SystemCall> call =
-      co_await run_with_deadline(context.caller_inspector.read_system_call(thread_id), deadline);
+      co_await run_with_deadline(read_call_after_wakeup(context, thread_id), deadline);
   const auto has_exited = [&] { return getpgid(thread_id) < 0 && errno == ESRCH; };
   if (call && call->number == SystemCall::kUnknown && node.lookup_count > 0 && !has_exited()) {
     co_await context.attribute_refresher.wait_for_inode_lock(context.nodes.get_node(node.node_id),
