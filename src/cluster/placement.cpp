@@ -17,6 +17,9 @@ namespace {
 // Bounds on a node's weight relative to the mean, so that a new node does not get every write.
 constexpr double kMinRelativeWeight = 0.05;
 constexpr double kMaxRelativeWeight = 2;
+// Repair chooses among this many nodes per copyset. More would spread it further, and add node
+// combinations whose loss destroys data. See journal/decisions/repair-placement.md.
+constexpr size_t kSpareCount = 4;
 
 // Best first. A tier is used only after all earlier ones are exhausted.
 enum class Tier { kWritable, kDraining, kDown, kUnreachable, kFull };
@@ -41,6 +44,23 @@ uint64_t mix_bits(uint64_t value) {
   return value ^ value >> 31;
 }
 
+// Orders the nodes of a seed, highest first, if their weights are equal.
+uint64_t hash_node(uint64_t seed, NodeId node_id) {
+  return mix_bits(mix_bits(seed + 1) ^ mix_bits(node_id));
+}
+
+// Returns the copyset that ranks `node_ids` highest. In a cluster of 60 nodes or more, that is
+// nearly always the one that they were chosen from, even after some have been replaced.
+uint64_t find_copyset(std::span<const NodeId> node_ids) {
+  std::pair<uint64_t, uint64_t> best;
+  for (uint64_t seed = 0; seed < kCopysetCount; ++seed) {
+    uint64_t hash_sum = 0;
+    for (const NodeId node_id : node_ids) hash_sum += hash_node(seed, node_id) >> 32;
+    best = std::max(best, {hash_sum, seed});
+  }
+  return best.second;
+}
+
 double get_free_bytes(const proto::NodeRecord& node, uint32_t reserve_permille) {
   const double free_percent = std::max(100.0 - node.used_percent() - reserve_permille / 10.0, 0.0);
   return static_cast<double>(node.capacity_bytes()) * free_percent / 100;
@@ -62,7 +82,7 @@ std::vector<Candidate> score_storage_nodes(const proto::ClusterMap& map, uint64_
                                            ? get_free_bytes(*candidate.node, reserve_permille) *
                                                  candidates.size() / total_free_bytes
                                            : 1;
-    const uint64_t hash = mix_bits(mix_bits(seed + 1) ^ mix_bits(candidate.node->node_id()));
+    const uint64_t hash = hash_node(seed, candidate.node->node_id());
     const double uniform = std::ldexp(static_cast<double>(hash >> 11) + 1, -53);
     const double weight = std::clamp(relative_free_space, kMinRelativeWeight, kMaxRelativeWeight);
     // Some of this node's space becomes unusable with each stripe that omits it.
@@ -127,6 +147,21 @@ class RackCounter {
  private:
   absl::flat_hash_map<std::string_view, int> counts_;
 };
+
+// Keeps the kSpareCount of `candidates` that `copyset` ranks highest, in their present order.
+void keep_spares(const proto::ClusterMap& map, uint64_t copyset,
+                 std::vector<Candidate>& candidates) {
+  NodeIdSet other_ids;
+  for (const Candidate& candidate : candidates) other_ids.insert(candidate.node->node_id());
+  std::vector<Candidate> ranking = score_storage_nodes(map, copyset, /*reserve_permille=*/0);
+  std::sort(ranking.begin(), ranking.end());
+  for (auto next = ranking.begin(); other_ids.size() + kSpareCount > candidates.size(); ++next) {
+    other_ids.erase(next->node->node_id());
+  }
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return other_ids.contains(candidate.node->node_id());
+  });
+}
 
 struct Selection {
   SegmentNodes nodes;
@@ -250,7 +285,12 @@ Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
     candidate.tier = candidate.node->is_full() ? Tier::kFull : Tier::kWritable;
     candidate.penalty = std::max(racks.get_count(*candidate.node), kPreferredRackLimit - 1);
   }
-  return std::min_element(candidates.begin(), candidates.end())->node->node_id();
+  std::sort(candidates.begin(), candidates.end());
+  std::erase_if(candidates, [best = candidates.front()](const Candidate& candidate) {
+    return candidate.tier != best.tier || candidate.penalty != best.penalty;
+  });
+  if (candidates.size() > kSpareCount) keep_spares(map, find_copyset(member_nodes), candidates);
+  return candidates.front().node->node_id();
 }
 
 std::optional<NodeId> choose_rebalancing_target(const proto::ClusterMap& map,

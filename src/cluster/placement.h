@@ -69,8 +69,8 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
 
 // Returns a node for a fragment that must move: one that can receive it, not in `excluded_nodes`,
 // preferably not full and in the rack that holds the fewest `member_nodes` (the segment's other
-// locations, which are never returned). Use the segment id as `seed` to spread repairs.
-// Errors: kUnavailable if there is no such node.
+// locations, which are never returned). It is one of a few spares of the members' copyset. Use the
+// segment id as `seed` to spread repairs over those. Errors: kUnavailable if there is no such node.
 Result<NodeId> choose_relocation_target(const proto::ClusterMap& map,
                                         std::span<const NodeId> member_nodes,
                                         const NodeIdSet& excluded_nodes, uint64_t seed,

@@ -31,9 +31,9 @@ struct DataPathOptions {
   // The longest that a small stripe waits for others while earlier ones are in flight. 0 sends each
   // in the iteration in which it arrives.
   Duration max_batch_delay = 4ms;
-  // A segment is replaced once it holds this much data or has this age.
+  // A segment is replaced once it holds this much data or has this age, and in each new epoch.
   uint64_t segment_bytes = uint64_t{1} << 30;
-  Duration segment_age = 5min;
+  Duration segment_age = 1h;
   // Memory for stripes that wait for their quorum, for late shards, and for cached reads.
   uint64_t write_buffer_bytes = 256 << 20;
   uint64_t chase_buffer_bytes = 64 << 20;

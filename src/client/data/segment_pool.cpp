@@ -32,6 +32,9 @@ constexpr Duration kMaxEpochJitter = 5s;
 // queue of writers is refused in about the time of one.
 constexpr Duration kRefusalDelay = 50ms;
 constexpr Duration kRefusalDelayInterval = 500ms;
+// A pool moves to the next copyset after this much data, so that the readers of one writer's files
+// are served by the whole cluster.
+constexpr uint64_t kCopysetBytes = 256 << 20;
 constexpr uint64_t kFragmentAppendLimit = kMaxFragmentLength - get_shard_length(kMaxStripeLength);
 
 std::vector<ShardSet> find_oversized_racks(const proto::ClusterMap& map,
@@ -77,7 +80,7 @@ void SegmentPool::prepare_for_writes() {
 std::shared_ptr<OpenSegment> SegmentPool::find_segment() {
   record_use();
   if (!can_append()) return nullptr;
-  if (segment_->next_fragment_offset >= max_fragment_length_)
+  if (segment_->next_fragment_offset >= max_fragment_length_ || is_copyset_exhausted())
     health_.get_change_queue().notify_all();
   return segment_;
 }
@@ -146,8 +149,15 @@ bool SegmentPool::is_rotation_due() {
     const Duration jitter(runtime.get_random_below(kMaxEpochJitter.count()));
     rotation_time_ = std::min(rotation_time_, runtime.get_time() + jitter);
   }
-  return segment.is_retired || epoch < min_epoch_ || runtime.get_time() >= rotation_time_ ||
+  return segment.is_retired || is_copyset_exhausted() || epoch < min_epoch_ ||
+         runtime.get_time() >= rotation_time_ ||
          segment.next_fragment_offset >= max_fragment_length_;
+}
+
+bool SegmentPool::is_copyset_exhausted() const {
+  return segment_ != nullptr &&
+         (copyset_fragment_bytes_ + segment_->next_fragment_offset) * kDataShardCount >=
+             kCopysetBytes;
 }
 
 bool SegmentPool::has_nearly_full_member() const {
@@ -180,7 +190,7 @@ bool SegmentPool::has_persistently_slow_member() const {
 }
 
 Result<SegmentNodes> SegmentPool::choose_nodes() {
-  PlacementRequest request{.seed = placement_seed_,
+  PlacementRequest request{.seed = placement_seed_ + (is_copyset_exhausted() ? 1 : 0),
                            .may_use_reserve = write_class_.may_use_reserve};
   health_.add_exclusions(request);
   QFS_ASSIGN_OR_RETURN(SegmentNodes nodes,
@@ -277,6 +287,7 @@ std::optional<SegmentNodes> SegmentPool::plan_replacement() {
 Task<Result<void>> SegmentPool::replace_segment(SegmentNodes nodes) {
   Runtime& runtime = context_.runtime;
   const Epoch min_epoch = std::max(min_epoch_, context_.cluster_view.get_map()->epoch());
+  const bool has_next_copyset = is_copyset_exhausted();
   auto segment = std::make_shared<OpenSegment>();
   for (int i = 0; i < kShardCount; ++i) segment->members[i] = &health_.get_node(nodes[i]);
   segment->oversized_racks = find_oversized_racks(*context_.cluster_view.get_map(), nodes);
@@ -292,7 +303,12 @@ Task<Result<void>> SegmentPool::replace_segment(SegmentNodes nodes) {
       std::clamp<uint64_t>(segment_bytes / kDataShardCount, 1, kMaxFragmentLength / 2);
   layouts_.insert_layout(segment->segment_id, nodes);
   // The same 14 nodes could become full before the map shows it, and strand the others' space.
-  if (segment_ != nullptr && has_nearly_full_member()) ++placement_seed_;
+  if (has_next_copyset || (segment_ != nullptr && has_nearly_full_member())) {
+    ++placement_seed_;
+    copyset_fragment_bytes_ = 0;
+  } else if (segment_ != nullptr) {
+    copyset_fragment_bytes_ += segment_->next_fragment_offset;
+  }
   segment_ = std::move(segment);
   connections_ = hold_connections(*segment_);
   // Between a half of the maximum age and all of it, so that clients do not rotate together.

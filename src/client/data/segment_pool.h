@@ -15,7 +15,8 @@ namespace quorumfs {
 // that task ends; the segment and its connections stay.
 class SegmentPool {
  public:
-  // Pools with equal `placement_seed` use the same nodes, until one of those is nearly full.
+  // Pools with equal `placement_seed` use the same nodes, until one of those is nearly full or the
+  // pool has written 256 MiB.
   SegmentPool(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts,
               WriteClass write_class, uint64_t placement_seed);
 
@@ -43,6 +44,7 @@ class SegmentPool {
   void record_use();
   bool can_append() const;
   bool is_rotation_due();
+  bool is_copyset_exhausted() const;
   // True if a member has room for only a few more segments of this size.
   bool has_nearly_full_member() const;
   bool has_unwritable_member() const;
@@ -67,6 +69,8 @@ class SegmentPool {
   LayoutCache& layouts_;
   WriteClass write_class_;
   uint64_t placement_seed_;
+  // The total fragment length of the earlier segments with that seed.
+  uint64_t copyset_fragment_bytes_ = 0;
   uint64_t max_fragment_length_ = 0;
 
   std::shared_ptr<OpenSegment> segment_;

@@ -248,6 +248,34 @@ TEST(RotationTest, SegmentsRotateOnSizeAgeAndEpochOffTheWritePath) {
   EXPECT_EQ(get_segment_epoch(write_small_stripe(cluster)), 2);
 }
 
+TEST(RotationTest, SegmentLastsAsLongAsItsEpoch) {
+  FakeCluster cluster(18);
+  for (int i = 0; i < 12; ++i) {
+    write_small_stripe(cluster);
+    cluster.simulator.run_for(30s);
+  }
+  EXPECT_EQ(cluster.directory.open_count, 1);
+}
+
+TEST(RotationTest, OnlyLargeStripesMoveToAnotherCopysetAfter256MiB) {
+  FakeCluster cluster(60, {.segment_bytes = 48 << 20});
+  const auto get_node_set = [&](SegmentId segment_id) {
+    std::set<NodeId> node_ids;
+    for (int i = 0; i < kShardCount; ++i)
+      node_ids.insert(cluster.get_holder(segment_id, i).node_id);
+    return node_ids;
+  };
+  const std::set<NodeId> first_node_set = get_node_set(write_small_stripe(cluster));
+  const std::string data = cluster.generate_data(kMaxStripeLength);
+  std::set<std::set<NodeId>> node_sets{first_node_set};
+  for (size_t byte_count = 0; byte_count < 600 << 20; byte_count += data.size()) {
+    node_sets.insert(get_node_set(get_value(cluster.write_data(data)).front().segment_id()));
+    for (const auto& node : cluster.nodes) node->fragments.clear();
+  }
+  EXPECT_EQ(node_sets.size(), 3);
+  EXPECT_EQ(get_node_set(write_small_stripe(cluster)), first_node_set);
+}
+
 TEST(RotationTest, AbandonedEpochIsNeverWrittenAgain) {
   FakeCluster cluster(18);
   cluster.data_path->abandon_segments(cluster.warm_up().segment_id());

@@ -142,6 +142,24 @@ TEST(RelocationTest, TargetIsNewUpAndKeepsTheRackLimit) {
   }
 }
 
+TEST(RelocationTest, RepairsKeepTheSegmentsOfACopysetOnFewNodes) {
+  for (uint64_t copyset = 0; copyset < 5; ++copyset) {
+    proto::ClusterMap map = make_map(600, 30);
+    const SegmentNodes original_nodes = get_value(choose_segment_nodes(map, {.seed = copyset}));
+    std::vector<SegmentNodes> segments(60, original_nodes);
+    for (int shard_index = 0; shard_index < 3; ++shard_index) {
+      get_node(map, original_nodes[shard_index]).set_state(proto::NODE_STATE_DEAD);
+      for (size_t i = 0; i < segments.size(); ++i) {
+        segments[i][shard_index] = get_value(choose_relocation_target(map, segments[i], {}, i));
+      }
+    }
+    std::set<NodeId> used_nodes;
+    for (const SegmentNodes& nodes : segments) used_nodes.insert(nodes.begin(), nodes.end());
+    EXPECT_GT(used_nodes.size(), kShardCount);
+    EXPECT_LE(used_nodes.size(), kShardCount + 6);
+  }
+}
+
 TEST(RelocationTest, FullNodeIsTheLastChoice) {
   proto::ClusterMap map = make_map(5);
   get_node(map, 2).set_state(proto::NODE_STATE_DOWN);
