@@ -52,4 +52,8 @@ Task<std::vector<SegmentId>> LeaderContext::list_all_segments(
   }
 }
 
+Task<std::vector<SegmentId>> LeaderContext::list_node_segments(NodeId node_id) const {
+  return list_all_segments(std::bind_front(&SegmentTable::list_node_segments, &table, node_id));
+}
+
 }  // namespace quorumfs

@@ -41,6 +41,8 @@ struct LeaderContext {
   // Returns all the ids that `list_page(start_id, limit)` yields, without blocking the event loop.
   Task<std::vector<SegmentId>> list_all_segments(
       std::function<std::vector<SegmentId>(SegmentId, size_t)> list_page) const;
+  // Returns the segments that have a location on the node.
+  Task<std::vector<SegmentId>> list_node_segments(NodeId node_id) const;
 };
 
 }  // namespace quorumfs

@@ -133,7 +133,8 @@ void MaintenanceService::register_with(GroupHost& group_host) {
   state_->register_leader_handler(
       group_host, kWaitForBackfill,
       [](PartitionMaintenance& maintenance, const proto::WaitForBackfillRequest& request) {
-        return maintenance.segments.poll_wait(request.wait_id());
+        return maintenance.segments.poll_wait(request.wait_id(),
+                                              maintenance.nodes.list_suspect_segments(request));
       });
   state_->register_leader_handler(
       group_host, kRunReclamation,

@@ -16,6 +16,8 @@ struct MaintenanceOptions {
   bool is_relocation_enabled = true;
   // A fragment moves to another node once it has lacked a write's shard for this long.
   Duration relocation_delay = 2min;
+  // The cluster's repair reads at most this times the number of storage nodes. 0 is unlimited.
+  uint64_t repair_read_bytes_per_second = 100 << 20;
   // Off: writers are never slowed or refused.
   bool is_admission_control_enabled = true;
   // Writers are slowed once debt has been payable for this long, and refused at 1.5 times it.
@@ -42,6 +44,7 @@ struct MaintenanceOptions {
   void visit_fields(Visitor& visit) {
     visit("check_interval_ms", check_interval);
     visit("relocation_delay_ms", relocation_delay);
+    visit("repair_read_bytes_per_second", repair_read_bytes_per_second);
     visit("admission_debt_age_ms", admission_debt_age);
     visit("commit_grace_period_ms", commit_grace_period);
     visit("reclamation_interval_ms", reclamation_interval);

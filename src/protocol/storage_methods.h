@@ -31,4 +31,12 @@ inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDi
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kDropBlocks{207, "drop_blocks",
                                                                               Access::kNode};
 
+// Checks the lengths of a bounded number of files on each disk first.
+// Errors: kDeadlineExceeded or kOverloaded if a disk does not answer; kIoError if none works.
+inline constexpr Method<proto::Empty, proto::SurveyDamageResponse> kSurveyDamage{
+    208, "survey_damage", Access::kClient};
+
+inline constexpr Method<proto::CountFragmentsRequest, proto::CountFragmentsResponse>
+    kCountFragments{209, "count_fragments", Access::kClient};
+
 }  // namespace quorumfs

@@ -210,7 +210,7 @@ Task<Result<RangeSet>> DiskSet::get_present_ranges(FragmentKey key, Deadline dea
 }
 
 Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
-    std::vector<FragmentKey> keys, size_t max_range_count, Deadline deadline) {
+    std::vector<FragmentKey> keys, bool is_index_only, size_t max_range_count, Deadline deadline) {
   std::vector<std::optional<RangeSet>> answers(keys.size(), RangeSet());
   const auto key_indexes = group_by_disk(keys);
   size_t range_count = 0;
@@ -218,8 +218,8 @@ Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
     constexpr size_t kBatchSize = 256;
     for (const auto& batch : split_into_batches(key_indexes[disk_index], kBatchSize)) {
       if (range_count > max_range_count) co_return;
-      const auto ranges =
-          co_await disks_[disk_index]->get_durable_ranges(select_keys(keys, batch), deadline);
+      const auto ranges = co_await disks_[disk_index]->get_durable_ranges(select_keys(keys, batch),
+                                                                          is_index_only, deadline);
       for (size_t i = 0; i < batch.size(); ++i) {
         std::optional<RangeSet>& answer = answers[batch[i]];
         if (!ranges || !(*ranges)[i]) answer.reset();
@@ -233,6 +233,16 @@ Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
   if (range_count <= max_range_count) co_return answers;
   co_return make_error(ErrorCode::kTooLarge, "{} fragments have more than {} ranges", keys.size(),
                        max_range_count);
+}
+
+Task<Result<void>> DiskSet::verify_file_samples(Deadline deadline) {
+  QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+      disks_.size(), disks_.size(), [&](size_t disk_index) -> Task<Result<void>> {
+        StorageDisk* disk = find_working_disk(disk_index);
+        if (disk == nullptr) co_return Result<void>();
+        co_return co_await disk->verify_file_sample(deadline);
+      }));
+  co_return check_health();
 }
 
 Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline) {

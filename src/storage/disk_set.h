@@ -56,7 +56,9 @@ class DiskSet {
   // Has nullopt for a fragment whose disk gave an error, or no answer before `deadline`.
   // Errors: kTooLarge beyond `max_range_count` ranges.
   Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
-      std::vector<FragmentKey> keys, size_t max_range_count, Deadline deadline);
+      std::vector<FragmentKey> keys, bool is_index_only, size_t max_range_count, Deadline deadline);
+  // Runs FragmentStore::verify_file_sample() on each disk that works.
+  Task<Result<void>> verify_file_samples(Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
   // Drops the blocks that overlap `ranges`, and reports them as damaged.
   Task<Result<void>> drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline);

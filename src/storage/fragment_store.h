@@ -62,6 +62,11 @@ class FragmentStore {
   // Drops the blocks that a deleted or truncated file lacks, and reports them as damaged. Returns
   // the fragments whose file could not be examined.
   Task<std::map<FragmentKey, Error>> verify_file_lengths(std::vector<FragmentPointer> fragments);
+  // Like verify_file_lengths(), for only the files that could not be examined before. Waits until
+  // the store has looked for the files that were lost while it was closed.
+  Task<std::map<FragmentKey, Error>> verify_suspect_files(std::vector<FragmentPointer> fragments);
+  // Verifies the lengths of all files of a small store, and of a bounded number otherwise.
+  Task<Result<void>> verify_file_sample();
   // Returns the number of deleted or truncated files that were found since open().
   uint64_t get_lost_file_count() const { return lost_file_count_; }
 
@@ -138,6 +143,10 @@ class FragmentStore {
 
   // fragment_store_verification.cpp
   void drop_absent_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
+  Task<Result<void>> verify_files(std::vector<FragmentKey> keys);
+  // Advances `cursor`, to 0 after the last file.
+  Task<Result<void>> verify_next_files(SegmentId& cursor, size_t file_count);
+  Task<Result<void>> verify_unlisted_files();
   Task<void> verify_files_periodically();
 
   // fragment_store_index_repair.cpp
@@ -169,6 +178,9 @@ class FragmentStore {
   // The fragments for which report_if_still_unreadable() runs.
   std::set<FragmentKey> unreadable_fragments_;
   uint64_t lost_file_count_ = 0;
+  std::set<FragmentKey> inaccessible_files_;
+  SegmentId verification_cursor_ = 0;
+  Event startup_verification_;
 
   // The fragments that differ from their rows in the index.
   std::vector<FragmentPointer> dirty_fragments_;

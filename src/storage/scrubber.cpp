@@ -44,7 +44,7 @@ class Scrubber {
   }
 
   // Reads one block of each file, and scrubs the fragments for which that fails. This finds files
-  // that were overwritten while the node was stopped, long before a pass reaches them.
+  // that were truncated or overwritten while the node was stopped, long before a pass reaches them.
   Task<Result<void>> sample_fragments() {
     for (SegmentId first_segment_id = 0;;) {
       QFS_CO_ASSIGN_OR_RETURN(
@@ -52,6 +52,7 @@ class Scrubber {
           co_await store_.list_fragments(first_segment_id, UINT64_MAX, kListingLimit));
       QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store_.load_fragments(keys));
       for (const FragmentPointer& fragment : fragments) {
+        co_await store_.verify_file_lengths({fragment});
         if (fragment->get_file_blocks().empty()) continue;
         const RangeSet block(get_block_at(fragment->get_file_blocks().begin()->begin));
         if (has_error(co_await store_.read_ranges(fragment, block, CacheMode::kBypassPageCache),

@@ -17,9 +17,10 @@ Task<T> run_with_permit(Task<T> operation, Semaphore::Permit permit) {
 }
 
 Task<Result<std::vector<std::optional<RangeSet>>>> load_durable_ranges(
-    FragmentStore& store, std::vector<FragmentKey> keys) {
+    FragmentStore& store, std::vector<FragmentKey> keys, bool is_index_only) {
   QFS_CO_ASSIGN_OR_RETURN(const auto fragments, co_await store.load_fragments(std::move(keys)));
-  const auto errors = co_await store.verify_file_lengths(fragments);
+  const auto errors = co_await (is_index_only ? store.verify_suspect_files(fragments)
+                                              : store.verify_file_lengths(fragments));
   if (store.get_failure()) co_return Failure(*store.get_failure());
   std::vector<std::optional<RangeSet>> ranges;
   ranges.reserve(fragments.size());
@@ -98,8 +99,13 @@ Task<Result<Buffer>> StorageDisk::read_ranges(FragmentKey key, RangeSet ranges,
 }
 
 Task<Result<std::vector<std::optional<RangeSet>>>> StorageDisk::get_durable_ranges(
-    std::vector<FragmentKey> keys, Deadline deadline) {
-  return run_detached(load_durable_ranges(*store_, std::move(keys)), operation_slots_, 1, deadline);
+    std::vector<FragmentKey> keys, bool is_index_only, Deadline deadline) {
+  return run_detached(load_durable_ranges(*store_, std::move(keys), is_index_only),
+                      operation_slots_, 1, deadline);
+}
+
+Task<Result<void>> StorageDisk::verify_file_sample(Deadline deadline) {
+  return run_detached(store_->verify_file_sample(), operation_slots_, 1, deadline);
 }
 
 Task<Result<void>> StorageDisk::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {

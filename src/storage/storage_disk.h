@@ -30,7 +30,8 @@ class StorageDisk {
   Task<Result<FragmentPointer>> load_fragment(FragmentKey key, Deadline deadline);
   // Verifies the lengths of the files first. Has nullopt for a fragment for which that fails.
   Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
-      std::vector<FragmentKey> keys, Deadline deadline);
+      std::vector<FragmentKey> keys, bool is_index_only, Deadline deadline);
+  Task<Result<void>> verify_file_sample(Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
 
   FragmentStore& get_store() const { return *store_; }

@@ -19,9 +19,15 @@ constexpr size_t kMaxFragmentsPerRequest = 100'000;
 constexpr int kMaxSourceCount = 64;
 // A bound takes at most 5 bytes, so the ranges of a response fit in one message.
 constexpr size_t kMaxResponseRangeCount = 1 << 20;
+// More damage changes the incarnation instead, after which the owners compare all fragments.
+constexpr size_t kMaxDamagedSegmentCount = 256;
 constexpr Duration kMetricsInterval = 5s;
 // Exceeds the time after which an owner repeats a failed repair.
 constexpr Duration kRepairRefusalLifetime = 1min;
+
+SegmentId get_last_segment_id(PartitionId owner) {
+  return make_segment_id(owner, 0, 0) + (make_segment_id(1, 0, 0) - 1);
+}
 
 // `message` is a FragmentId, or a request with the same two fields.
 template <typename Message>
@@ -106,6 +112,8 @@ class DiskStorageService final : public StorageService {
     register_method(server, kDropBlocks, &DiskStorageService::handle_drop_blocks);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
+    register_method(server, kSurveyDamage, &DiskStorageService::handle_survey_damage);
+    register_method(server, kCountFragments, &DiskStorageService::handle_count);
     enable_journal_pacing(server);
     // An alert on the increase of a counter needs its initial zero.
     get_parity_mismatch_counter(runtime_.get_metrics());
@@ -120,7 +128,7 @@ class DiskStorageService final : public StorageService {
   StorageStatus get_status() const override {
     const auto disk_count = static_cast<uint32_t>(disks_.get_disks().size());
     StorageStatus status{.disk_count = disk_count, .failed_disk_count = disk_count};
-    uint64_t change_count = 0;
+    uint64_t change_count = damage_overflow_count_;
     uint64_t free_bytes = 0;
     for (const auto& disk : disks_.get_disks()) {
       if (!disk) continue;
@@ -181,7 +189,22 @@ class DiskStorageService final : public StorageService {
   }
 
   void handle_damage(SegmentId segment_id, bool needs_rewrite) {
+    damaged_segment_ids_.insert(segment_id);
+    if (damaged_segment_ids_.size() > kMaxDamagedSegmentCount) {
+      damaged_segment_ids_.clear();
+      ++damage_overflow_count_;
+    }
     damage_handler_(segment_id, needs_rewrite);
+  }
+
+  Task<Result<proto::SurveyDamageResponse>> handle_survey_damage(proto::Empty,
+                                                                 RequestContext context) {
+    QFS_CO_RETURN_IF_ERROR(co_await disks_.verify_file_samples(context.deadline));
+    proto::SurveyDamageResponse response;
+    response.set_incarnation(get_status().incarnation);
+    response.mutable_damaged_segment_ids()->Add(damaged_segment_ids_.begin(),
+                                                damaged_segment_ids_.end());
+    co_return response;
   }
 
   Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request,
@@ -263,7 +286,8 @@ class DiskStorageService final : public StorageService {
     };
     mark_partial_answers();
     QFS_CO_ASSIGN_OR_RETURN(const auto answers, co_await disks_.get_durable_ranges(
-                                                    keys, kMaxResponseRangeCount, disk_deadline));
+                                                    keys, request.is_index_only(),
+                                                    kMaxResponseRangeCount, disk_deadline));
     mark_partial_answers();
     proto::GetDurableRangesResponse response;
     for (const std::optional<RangeSet>& ranges : answers) {
@@ -334,7 +358,7 @@ class DiskStorageService final : public StorageService {
                            owner, kMaxPartitionCount);
     }
     const SegmentId first = std::max(request.start_segment_id(), make_segment_id(owner, 0, 0));
-    const SegmentId last = make_segment_id(owner, 0, 0) + (make_segment_id(1, 0, 0) - 1);
+    const SegmentId last = get_last_segment_id(owner);
     proto::ListFragmentsResponse response;
     response.set_is_partial(get_status().failed_disk_count > 0 ||
                             disks_.has_recently_replaced_disk());
@@ -352,6 +376,21 @@ class DiskStorageService final : public StorageService {
       proto::FragmentId& fragment = *response.add_fragments();
       fragment.set_segment_id(keys[i].segment_id);
       fragment.set_shard_index(keys[i].shard_index);
+    }
+    co_return response;
+  }
+
+  Task<Result<proto::CountFragmentsResponse>> handle_count(proto::CountFragmentsRequest request,
+                                                           RequestContext) {
+    proto::CountFragmentsResponse response;
+    for (PartitionId owner = 0; owner < view_.get_map()->partition_count(); ++owner) {
+      QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
+                              disks_.list_fragments(make_segment_id(owner, 0, 0),
+                                                    get_last_segment_id(owner), SIZE_MAX));
+      response.add_fragment_counts(std::ranges::count_if(keys, [&](FragmentKey key) {
+        return get_segment_epoch(key.segment_id) < request.epoch_limit();
+      }));
+      if (!keys.empty()) co_await runtime_.yield();
     }
     co_return response;
   }
@@ -376,6 +415,9 @@ class DiskStorageService final : public StorageService {
   ClusterView& view_;
   StorageOptions options_;
   uint64_t first_incarnation_;
+  // Their owners may not have received the reports.
+  std::set<SegmentId> damaged_segment_ids_;
+  uint64_t damage_overflow_count_ = 0;
   // Of the last repair step that did not fit.
   uint64_t refused_repair_bytes_ = 0;
   TimePoint repair_refusal_expiry_;

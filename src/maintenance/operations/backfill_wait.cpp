@@ -4,9 +4,11 @@
 #include <set>
 
 #include "maintenance/operations/lease_migration_check.h"
+#include "maintenance/operations/storage_survey.h"
 #include "maintenance/operations/voter_wait.h"
 #include "maintenance/partition_calls.h"
 #include "protocol/maintenance_methods.h"
+#include "protocol/storage_methods.h"
 
 namespace quorumfs {
 
@@ -59,9 +61,38 @@ class BackfillWait {
     }
   }
 
-  Task<void> wait_for_all_partitions() {
+  // Returns the request for each partition.
+  Task<std::vector<proto::WaitForBackfillRequest>> survey_damage() {
+    RpcClient& rpc_client = group_client_.get_rpc_client();
+    std::map<NodeId, proto::SurveyDamageResponse> responses;
+    std::vector<proto::FragmentCounts> counts;
+    // A node that does not answer then costs only one timeout.
+    co_await run_concurrently(2, [&](size_t index) -> Task<void> {
+      if (index == 0) {
+        responses = co_await survey_storage_nodes(rpc_client, view_, kSurveyDamage);
+      } else {
+        counts = co_await survey_fragment_counts(rpc_client, view_, view_.get_map()->epoch());
+      }
+    });
     proto::WaitForBackfillRequest request;
     request.set_wait_id(runtime_.get_random());
+    for (const auto& [node_id, response] : responses) {
+      (*request.mutable_incarnations())[node_id] = response.incarnation();
+    }
+    std::vector requests(counts.size(), request);
+    for (size_t i = 0; i < counts.size(); ++i)
+      requests[i].mutable_fragment_counts()->Swap(&counts[i]);
+    for (const auto& [node_id, response] : responses) {
+      for (const SegmentId segment_id : response.damaged_segment_ids()) {
+        const PartitionId owner = get_segment_owner(segment_id);
+        if (owner < requests.size()) requests[owner].add_damaged_segment_ids(segment_id);
+      }
+    }
+    co_return requests;
+  }
+
+  Task<void> wait_for_all_partitions() {
+    const std::vector<proto::WaitForBackfillRequest> requests = co_await survey_damage();
     std::set<PartitionId> complete_partitions;
     for (Duration interval = kFirstPollInterval;;
          interval = std::min(2 * interval, kMaxPollInterval)) {
@@ -70,12 +101,14 @@ class BackfillWait {
         if (complete_partitions.contains(partition_id)) co_return Result<void>();
         QFS_CO_ASSIGN_OR_RETURN(
             const proto::WaitForBackfillResponse response,
-            co_await call_partition(group_client_, partition_id, kWaitForBackfill, request));
+            co_await call_partition(group_client_, partition_id, kWaitForBackfill,
+                                    requests.at(partition_id)));
         remaining_segment_count += response.remaining_segment_count();
         if (!response.is_complete()) {
-          co_return make_error(
-              ErrorCode::kBusy, "{}",
-              response.reason().empty() ? "is listing its segments" : response.reason());
+          co_return make_error(ErrorCode::kBusy, "{}",
+                               response.reason().empty()
+                                   ? "is comparing its segments with the nodes"
+                                   : response.reason());
         }
         complete_partitions.insert(partition_id);
         co_return Result<void>();

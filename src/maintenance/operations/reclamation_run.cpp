@@ -1,6 +1,7 @@
 #include "maintenance/operations/reclamation_run.h"
 
 #include "maintenance/operations/step_retry.h"
+#include "maintenance/operations/storage_survey.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/state/command_codec.h"
 #include "protocol/controller_methods.h"
@@ -52,6 +53,10 @@ class ReclamationRun {
 
     Result<void> outcome;
     for (const StepDefinition& definition : kSteps) {
+      if (definition.step == Request::STEP_DELETE_SEGMENTS) {
+        fragment_counts_ =
+            co_await survey_fragment_counts(group_client_.get_rpc_client(), view_, summary_.epoch);
+      }
       const Result<void> result = co_await run_for_all_partitions(
           view_, std::bind_front(&ReclamationRun::run_step, this, definition));
       if (!result && outcome) {
@@ -106,6 +111,8 @@ class ReclamationRun {
     request.set_run_id(runtime_.get_random());
     request.set_epoch(summary_.epoch);
     request.set_step(definition.step);
+    if (definition.step == Request::STEP_DELETE_SEGMENTS)
+      *request.mutable_fragment_counts() = fragment_counts_.at(partition_id);
     uint64_t counted_bytes = 0;
     for (Duration interval = kFirstPollInterval;;
          interval = std::min(2 * interval, kMaxPollInterval)) {
@@ -138,6 +145,7 @@ class ReclamationRun {
   ClusterView& view_;
   std::function<void(std::string_view)> report_progress_;
   ReclamationSummary summary_;
+  std::vector<proto::FragmentCounts> fragment_counts_;
 };
 
 }  // namespace

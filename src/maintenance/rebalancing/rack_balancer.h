@@ -18,9 +18,12 @@ class RackBalancer {
   const std::set<SegmentId>& get_misplaced_segments() const { return misplaced_segments_; }
 
  private:
-  void classify_segment(SegmentId segment_id);
-  // Classifies all segments if the racks have changed since the last call.
-  Task<void> follow_rack_changes();
+  // Updates `misplaced_segments_`, and returns the changes of the stored index.
+  std::vector<proto::SegmentUpdate> classify_segments(std::span<const SegmentId> segment_ids);
+  void handle_check(SegmentId segment_id);
+  Task<Result<void>> store_updates(std::vector<proto::SegmentUpdate> updates);
+  // Classifies the segments that a change of the racks or of the limit affects.
+  Task<Result<void>> follow_rack_changes();
   Task<void> balance_periodically();
   // Returns true if a move is in progress.
   bool request_moves();
@@ -29,9 +32,11 @@ class RackBalancer {
 
   const LeaderContext& context_;
   SegmentMonitor& monitor_;
-  // Of the labelled nodes, and the limit, as of the last follow_rack_changes().
-  std::map<NodeId, std::string> racks_;
-  int rack_limit_ = kShardCount;
+  // 0 if no node has a label.
+  int rack_limit_;
+  // `misplaced_segments_` is complete for these. They equal the table's once it has the index.
+  std::map<NodeId, std::string> indexed_racks_;
+  int indexed_rack_limit_;
   std::set<SegmentId> misplaced_segments_;
   std::set<SegmentId> moving_segments_;
   // Where request_moves() continues.

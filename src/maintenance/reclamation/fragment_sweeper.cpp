@@ -62,8 +62,7 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
     const NodeId node_id = node_ids[index];
     const Result<proto::NodeStatus> status = co_await context_.fetch_node_status(node_id);
     if (!status || !status->node().is_full()) co_return;
-    deletion_limiter_.add_tokens(std::numeric_limits<double>::infinity());
-    space_needed_.notify_all();
+    expedite_deletions();
     const auto has_finished = [&] { return !deletion_queues_.contains(node_id); };
     if (co_await deletions_finished_.wait_until(has_finished, deadline)) co_return;
     result = make_error(ErrorCode::kBusy,
@@ -75,12 +74,19 @@ Task<Result<void>> FragmentSweeper::wait_for_deletions_on_full_nodes() {
 
 void FragmentSweeper::request_sweep(NodeId node_id) { requested_nodes_.insert(node_id); }
 
-Task<void> FragmentSweeper::sweep_all_nodes() {
-  std::vector<NodeId> node_ids;
-  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
-    if (node.has_storage_role()) node_ids.push_back(node.node_id());
+void FragmentSweeper::expedite_deletions() {
+  deletion_limiter_.add_tokens(std::numeric_limits<double>::infinity());
+  space_needed_.notify_all();
+}
+
+Task<void> FragmentSweeper::finish_pending_work() {
+  Runtime& runtime = context_.runtime;
+  const Deadline deadline = runtime.get_time() + kCallTimeout;
+  while (!deletion_queues_.empty() && runtime.get_time() < deadline) {
+    expedite_deletions();
+    co_await deletions_finished_.wait(runtime.get_time() + kDeletionSpacing);
   }
-  return sweep_nodes(std::move(node_ids));
+  co_await sweep_nodes({requested_nodes_.begin(), requested_nodes_.end()});
 }
 
 Task<void> FragmentSweeper::sweep_full_nodes() {

@@ -28,9 +28,9 @@ class FragmentSweeper {
   // Compares all fragments of `node_id` with the table once the node is up.
   void request_sweep(NodeId node_id);
   bool has_swept_node(NodeId node_id) const { return swept_nodes_.contains(node_id); }
-  // Sweeps all nodes that are up. Those that fail are swept later.
-  Task<void> sweep_all_nodes();
-
+  // Sends the deletions of delete_orphan() and runs the requested sweeps now. Those that fail or
+  // take long are finished later.
+  Task<void> finish_pending_work();
   // Deletes `fragments`, which the caller has proved to be orphans.
   Task<Result<void>> delete_fragments(NodeId node_id, std::vector<proto::FragmentId> fragments);
 
@@ -41,6 +41,7 @@ class FragmentSweeper {
   // groups.
   Task<Result<std::vector<proto::FragmentId>>> exclude_referenced_fragments(
       NodeId node_id, std::vector<proto::FragmentId> fragments);
+  void expedite_deletions();
   Task<void> drain_queue(NodeId node_id);
   // Returns where the next page starts, or 0 after the last page. Sets `is_partial` if the node
   // lacks a disk.

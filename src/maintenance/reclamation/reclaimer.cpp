@@ -2,6 +2,7 @@
 
 #include "cluster/placement.h"
 #include "common/log.h"
+#include "maintenance/fragment_counts.h"
 #include "maintenance/partition_calls.h"
 #include "maintenance/reclamation/file_merger.h"
 #include "maintenance/reclamation/swap_confirmation.h"
@@ -213,6 +214,18 @@ Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& r
   start_rewrites();
 }
 
+Task<void> Reclaimer::request_sweeps(const proto::FragmentCounts& counts) {
+  const std::map<NodeId, CountComparison> comparisons =
+      co_await compare_fragment_counts(context_, counts);
+  for (const proto::NodeRecord& node : context_.view.get_map()->nodes()) {
+    const auto comparison = comparisons.find(node.node_id());
+    if (node.has_storage_role() &&
+        (comparison == comparisons.end() || comparison->second.may_have_orphans)) {
+      sweeper_.request_sweep(node.node_id());
+    }
+  }
+}
+
 Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewriter& rewriter) {
   // The table must have the mark requests of the run's earlier steps.
   QFS_CO_RETURN_IF_ERROR(co_await context_.replica.wait_for_read_barrier(
@@ -243,8 +256,9 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
                                                      request.epoch(), rewriter);
     }
     case Request::STEP_DELETE_SEGMENTS: {
+      co_await request_sweeps(request.fragment_counts());
       QFS_CO_RETURN_IF_ERROR(co_await marker_.mark_segments());
-      co_await sweeper_.sweep_all_nodes();
+      co_await sweeper_.finish_pending_work();
       co_return Result<void>();
     }
     default:

@@ -55,6 +55,8 @@ class Reclaimer {
 
   Task<void> run_step(proto::RunReclamationRequest request,
                       proto::RunReclamationResponse& response);
+  // Requests sweeps of the nodes that may have orphans according to `counts`.
+  Task<void> request_sweeps(const proto::FragmentCounts& counts);
   Task<Result<void>> execute_step(const proto::RunReclamationRequest& request,
                                   ExtentRewriter& rewriter);
 

@@ -27,15 +27,17 @@ FragmentProber::FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view,
       batcher_(rpc_client.get_runtime(), kMaxBatchLength, kBatchDelay,
                std::bind_front(&FragmentProber::fetch_ranges, this)) {}
 
-Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout) {
+Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout,
+                                                    bool is_index_only) {
   const Deadline short_deadline = rpc_client_.get_runtime().get_time() + kSlowLatency;
   std::vector<FragmentState> fragments;
   std::vector<decltype(batcher_)::Future> futures;
   for (const proto::FragmentLocation& location : layout.locations()) {
     if (location.shard_index() >= kShardCount || fragments.size() == kMaxLocationCount) continue;
     fragments.push_back({.location = location});
-    futures.push_back(batcher_.submit_item(
-        location.node_id(), make_fragment_id(layout.segment_id(), location.shard_index())));
+    futures.push_back(
+        batcher_.submit_item({location.node_id(), is_index_only},
+                             make_fragment_id(layout.segment_id(), location.shard_index())));
   }
   for (size_t i = 0; i < fragments.size(); ++i) {
     const NodeId node_id = fragments[i].location.node_id();
@@ -49,6 +51,11 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout)
   co_return SegmentSnapshot(std::move(fragments));
 }
 
+Task<SegmentSnapshot> FragmentProber::probe_record(const proto::SegmentRecord& record) {
+  return probe_segment(record.layout(),
+                       record.is_sealed() && record.layout().locations_size() == kShardCount);
+}
+
 void FragmentProber::report_slow_node(NodeId node_id) {
   histories_[node_id].slowness_breaker.record_failure(rpc_client_.get_runtime().get_time());
 }
@@ -60,19 +67,21 @@ bool FragmentProber::is_node_slow(NodeId node_id) const {
 }
 
 Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
-    NodeId node_id, std::vector<proto::FragmentId> fragments) {
+    Destination destination, std::vector<proto::FragmentId> fragments) {
+  const NodeId node_id = destination.node_id;
   const proto::NodeRecord* node = cluster_view_.find_node(node_id);
   if (node == nullptr || node->state() != proto::NODE_STATE_UP) {
     co_return make_error(ErrorCode::kNotSent, "node_id={:#x} is not up", node_id);
   }
   proto::GetDurableRangesRequest request;
+  request.set_is_index_only(destination.is_index_only);
   request.mutable_fragments()->Add(fragments.begin(), fragments.end());
   const TimePoint start_time = rpc_client_.get_runtime().get_time();
   if (budget_ != nullptr) budget_->charge_request(start_time);
   const auto response = co_await rpc_client_.call(
       *cluster_view_.find_peer(node_id), kGetDurableRanges, request, start_time + kProbeTimeout);
   if (has_error(response, ErrorCode::kTooLarge)) {
-    co_return co_await fetch_ranges_in_halves(node_id, std::move(fragments));
+    co_return co_await fetch_ranges_in_halves(destination, std::move(fragments));
   }
   histories_[node_id].has_last_probe_failed = !response;
   if (!response || rpc_client_.get_runtime().get_time() > start_time + kSlowLatency) {
@@ -93,13 +102,13 @@ Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
 }
 
 Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges_in_halves(
-    NodeId node_id, std::vector<proto::FragmentId> fragments) {
+    Destination destination, std::vector<proto::FragmentId> fragments) {
   if (fragments.size() == 1) co_return Answers(1);
   const auto middle = fragments.begin() + static_cast<ptrdiff_t>(fragments.size() / 2);
   QFS_CO_ASSIGN_OR_RETURN(Answers answers,
-                          co_await fetch_ranges(node_id, {fragments.begin(), middle}));
+                          co_await fetch_ranges(destination, {fragments.begin(), middle}));
   QFS_CO_ASSIGN_OR_RETURN(const Answers rest,
-                          co_await fetch_ranges(node_id, {middle, fragments.end()}));
+                          co_await fetch_ranges(destination, {middle, fragments.end()}));
   answers.insert(answers.end(), rest.begin(), rest.end());
   co_return answers;
 }

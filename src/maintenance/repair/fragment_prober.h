@@ -7,6 +7,7 @@
 #include "maintenance/repair/segment_snapshot.h"
 #include "maintenance/request_batcher.h"
 #include "maintenance/request_budget.h"
+#include "proto/segments.pb.h"
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
 
@@ -18,12 +19,32 @@ class FragmentProber {
  public:
   static constexpr Duration kProbeTimeout = 3s;
 
+  struct Destination {
+    NodeId node_id = 0;
+    // As in GetDurableRangesRequest.
+    bool is_index_only = false;
+
+    auto operator<=>(const Destination&) const = default;
+  };
+  struct Answer {
+    // Absent after an error of the disk, or with too many ranges for a response.
+    std::optional<RangeSet> ranges;
+    bool is_partial = false;
+  };
+  using Answers = std::vector<Answer>;
+
   // Each request is charged to `budget`, unless that is null.
   FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view, RequestBudget* budget = nullptr);
 
   // Nodes that the cluster map does not call up are not asked. A node whose last request failed is
   // asked, but delays the result only briefly.
-  Task<SegmentSnapshot> probe_segment(proto::SegmentLayout layout);
+  Task<SegmentSnapshot> probe_segment(proto::SegmentLayout layout, bool is_index_only = false);
+  // Like probe_segment(). The nodes check the files' lengths only if a seal may rely on the
+  // answers.
+  Task<SegmentSnapshot> probe_record(const proto::SegmentRecord& record);
+  // Asks one node. Errors: kNotSent if it is not up; those of the call.
+  Task<Result<Answers>> fetch_ranges(Destination destination,
+                                     std::vector<proto::FragmentId> fragments);
 
   // Records that a request to `node_id` failed or was slow for another reason than a probe.
   void report_slow_node(NodeId node_id);
@@ -36,22 +57,14 @@ class FragmentProber {
     CircuitBreaker slowness_breaker{/*open_duration=*/30s};
   };
 
-  struct Answer {
-    // Absent after an error of the disk, or with too many ranges for a response.
-    std::optional<RangeSet> ranges;
-    bool is_partial = false;
-  };
-  using Answers = std::vector<Answer>;
-
-  Task<Result<Answers>> fetch_ranges(NodeId node_id, std::vector<proto::FragmentId> fragments);
-  Task<Result<Answers>> fetch_ranges_in_halves(NodeId node_id,
+  Task<Result<Answers>> fetch_ranges_in_halves(Destination destination,
                                                std::vector<proto::FragmentId> fragments);
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
   RequestBudget* budget_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
-  RequestBatcher<NodeId, proto::FragmentId, Answer> batcher_;
+  RequestBatcher<Destination, proto::FragmentId, Answer> batcher_;
 };
 
 proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index);

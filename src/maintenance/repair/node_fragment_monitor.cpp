@@ -1,11 +1,18 @@
 #include "maintenance/repair/node_fragment_monitor.h"
 
+#include "io/runtime/task_scope.h"
+#include "maintenance/fragment_counts.h"
+
 namespace quorumfs {
 
 namespace {
 constexpr Duration kMinComparisonInterval = 200ms;
 // The per-node index also changes without a new map.
 constexpr int kIdleIntervalFactor = 6;
+// For the cluster map to show the incarnation that a survey has found.
+constexpr Duration kIncarnationTimeout = 5s;
+constexpr Duration kComparisonTimeout = 30s;
+constexpr Duration kSurveyPollInterval = 20ms;
 }  // namespace
 
 NodeFragmentMonitor::NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
@@ -36,6 +43,40 @@ std::set<NodeId> NodeFragmentMonitor::list_suspect_nodes() const {
   return node_ids;
 }
 
+Task<std::set<SegmentId>> NodeFragmentMonitor::list_suspect_segments(
+    proto::WaitForBackfillRequest request) {
+  std::set<SegmentId> segment_ids(request.damaged_segment_ids().begin(),
+                                  request.damaged_segment_ids().end());
+  const Deadline deadline = context_.runtime.get_time() + kIncarnationTimeout;
+  auto comparisons = co_await compare_fragment_counts(context_, request.fragment_counts());
+  for (const auto& [node_id, node] : context_.table.get_nodes()) {
+    const auto surveyed = request.incarnations().find(node_id);
+    if (surveyed != request.incarnations().end() &&
+        co_await wait_for_queued_checks(node_id, surveyed->second, deadline)) {
+      // A deletion is no damage for the node, but one from before a restore can have arrived late.
+      if (!comparisons[node_id].may_lack_sealed_fragments ||
+          co_await run_with_deadline(comparison_.check_differing_segments(node_id),
+                                     context_.runtime.get_time() + kComparisonTimeout)) {
+        continue;
+      }
+    }
+    const std::vector<SegmentId> node_segment_ids = co_await context_.list_node_segments(node_id);
+    segment_ids.insert(node_segment_ids.begin(), node_segment_ids.end());
+  }
+  co_return segment_ids;
+}
+
+Task<bool> NodeFragmentMonitor::wait_for_queued_checks(NodeId node_id, uint64_t incarnation,
+                                                       Deadline map_deadline) {
+  while (true) {
+    const NodeCondition condition = get_condition(node_id);
+    const bool is_current = condition.is_up && condition.incarnation == incarnation;
+    if (is_current && has_queued_checks(node_id)) co_return true;
+    if (!is_current && context_.runtime.get_time() >= map_deadline) co_return false;
+    co_await context_.runtime.sleep_for(kSurveyPollInterval);
+  }
+}
+
 // Such a node has nothing to verify. `nodes` are the others.
 void NodeFragmentMonitor::add_nodes_without_fragments(
     const std::map<NodeId, proto::StorageNodeRecord>& nodes) {
@@ -60,9 +101,12 @@ Task<void> NodeFragmentMonitor::watch_nodes() {
     const uint64_t version = context_.view.get_map()->version();
     co_await compare_nodes();
     compared_map_version_ = version;
-    co_await record_verifications();
     co_await context_.runtime.sleep_for(kMinComparisonInterval);
-    const bool is_idle = verifications_.empty() && unreachable_fragment_count_ == 0;
+    co_await record_verifications();
+    std::erase_if(comparison_tasks_,
+                  [](const auto& entry) { return entry.second.get_task_count() == 0; });
+    const bool is_idle =
+        comparison_tasks_.empty() && verifications_.empty() && unreachable_fragment_count_ == 0;
     co_await context_.view.get_change_queue().wait_until(
         [&] { return context_.view.get_map()->version() != version; },
         context_.runtime.get_time() +
@@ -73,6 +117,7 @@ Task<void> NodeFragmentMonitor::watch_nodes() {
 Task<void> NodeFragmentMonitor::compare_nodes() {
   const std::map<NodeId, proto::StorageNodeRecord> nodes = context_.table.get_nodes();
   std::erase_if(conditions_, [&](const auto& entry) { return !nodes.contains(entry.first); });
+  std::erase_if(comparison_tasks_, [&](const auto& entry) { return !nodes.contains(entry.first); });
   add_nodes_without_fragments(nodes);
   uint64_t unreachable_fragment_count = 0;
   for (const auto& [node_id, node] : nodes) {
@@ -88,15 +133,22 @@ Task<void> NodeFragmentMonitor::compare_nodes() {
     const bool has_restarted = condition.incarnation != previous.incarnation;
     // An old disk can hold fragments that were deleted since.
     if (has_restarted && previous.incarnation != 0) sweeper_.request_sweep(node_id);
+    if (condition.is_leaving || previous.is_leaving) {
+      co_await segments_.request_checks(co_await context_.list_node_segments(node_id));
+    }
     // A short outage loses nothing, so complete segments need no check.
-    if (!has_restarted && !condition.is_leaving && !previous.is_leaving) continue;
-    std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
-        std::bind_front(&SegmentTable::list_node_segments, &context_.table, node_id));
-    co_await segments_.request_checks(segment_ids);
-    queued_incarnations_[node_id] = condition.incarnation;
-    if (has_restarted) verifications_[node_id] = {condition.incarnation, std::move(segment_ids)};
+    if (!has_restarted) continue;
+    TaskScope& scope = comparison_tasks_.try_emplace(node_id, context_.runtime).first->second;
+    scope.cancel_all();
+    scope.spawn(verify_node(node_id, condition.incarnation));
   }
   unreachable_fragment_count_ = unreachable_fragment_count;
+}
+
+Task<void> NodeFragmentMonitor::verify_node(NodeId node_id, uint64_t incarnation) {
+  std::vector<SegmentId> segment_ids = co_await comparison_.check_differing_segments(node_id);
+  queued_incarnations_[node_id] = incarnation;
+  verifications_[node_id] = {incarnation, std::move(segment_ids)};
 }
 
 Task<void> NodeFragmentMonitor::record_verifications() {
@@ -112,9 +164,13 @@ Task<void> NodeFragmentMonitor::record_verifications() {
     verified.set_node_id(node_id);
     verified.set_incarnation(verification.incarnation);
   }
-  if (!co_await context_.propose_updates(std::move(updates))) co_return;
-  std::erase_if(verifications_,
-                [](const auto& entry) { return entry.second.unsettled_segments.empty(); });
+  if (!co_await context_.propose_updates(updates)) co_return;
+  for (const proto::SegmentUpdate& update : updates) {
+    const auto& verified = update.set_verified_node();
+    // The comparison of a later incarnation can have ended meanwhile.
+    if (verifications_[verified.node_id()].incarnation == verified.incarnation())
+      verifications_.erase(verified.node_id());
+  }
 }
 
 }  // namespace quorumfs

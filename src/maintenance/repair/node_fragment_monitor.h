@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "maintenance/repair/segment_monitor.h"
+#include "maintenance/repair/node_comparison.h"
 
 namespace quorumfs {
 
-// Follows the cluster map. When a node dies, drains, is removed or restarts, it has the node's
-// segments checked, which it finds through the per-node index.
+// Follows the cluster map. When a node dies, drains or is removed, it has the node's segments
+// checked. After a restart, it has those checked that the node may lack.
 class NodeFragmentMonitor {
  public:
   NodeFragmentMonitor(const LeaderContext& context, SegmentMonitor& segments,
@@ -23,6 +23,9 @@ class NodeFragmentMonitor {
   bool is_node_verified(NodeId node_id) const;
   // Returns the nodes that may have fragments, and that are not up or not verified.
   std::set<NodeId> list_suspect_nodes() const;
+  // Returns the segments that the survey in `request` does not prove to be intact or tracked. It
+  // waits for the comparison of the nodes that have restarted.
+  Task<std::set<SegmentId>> list_suspect_segments(proto::WaitForBackfillRequest request);
 
  private:
   struct NodeCondition {
@@ -39,8 +42,11 @@ class NodeFragmentMonitor {
 
   NodeCondition get_condition(NodeId node_id) const;
   void add_nodes_without_fragments(const std::map<NodeId, proto::StorageNodeRecord>& nodes);
+  // Returns false if the node is not up with `incarnation` after `map_deadline`.
+  Task<bool> wait_for_queued_checks(NodeId node_id, uint64_t incarnation, Deadline map_deadline);
   Task<void> watch_nodes();
   Task<void> compare_nodes();
+  Task<void> verify_node(NodeId node_id, uint64_t incarnation);
   Task<void> record_verifications();
 
   const LeaderContext& context_;
@@ -52,6 +58,9 @@ class NodeFragmentMonitor {
   std::map<NodeId, uint64_t> queued_incarnations_;
   uint64_t unreachable_fragment_count_ = 0;
   uint64_t compared_map_version_ = 0;
+  NodeComparison comparison_{context_, segments_};
+  // Each runs verify_node(), or has finished it.
+  std::map<NodeId, TaskScope> comparison_tasks_;
   TaskScope tasks_;
 };
 

@@ -16,6 +16,13 @@ constexpr Duration kMaxRestoredAge = 1h;
 constexpr int kSealedDelayFactor = 10;
 // Between successful rebuilds of a fragment whose node answers no probe, and so shows no progress.
 constexpr Duration kUnprobedRebuildInterval = 1min;
+// A fragment is rebuilt in place unless that many more repairs wait there than on another node.
+constexpr size_t kMinOffloadBacklog = 4;
+
+bool has_one_location(const proto::SegmentLayout& layout, uint32_t shard_index) {
+  return std::ranges::count(layout.locations(), shard_index,
+                            &proto::FragmentLocation::shard_index) == 1;
+}
 
 bool is_caused_by_load(const Error& error) {
   return error.code == ErrorCode::kNoResponse || error.code == ErrorCode::kDeadlineExceeded ||
@@ -156,20 +163,25 @@ void RebuildPlanner::update_fragment(const Check& check, uint32_t shard_index,
   fragment.has_node_answered =
       check.assessment.snapshot->find_fragment(make_location(shard_index, node_id))
           ->ranges.has_value();
+  if (fragment.has_node_answered || !context_.is_node_up(node_id)) {
+    fragment.silence_start_time.reset();
+  } else if (!fragment.silence_start_time) {
+    fragment.silence_start_time = now;
+  }
 }
 
 bool RebuildPlanner::plan_fragment(const Check& check, uint32_t shard_index,
                                    IncompleteFragment& fragment) {
   const bool must_relocate =
       check.is_move_requested(shard_index) ||
-      (is_relocation_due(check, fragment) && !is_repair_deferred(check, shard_index));
-  if (must_relocate) {
-    if (const std::optional<NodeId> target = choose_target(check, shard_index, fragment)) {
-      submit_job(check, make_location(shard_index, *target), check.assessment.recoverable_ranges,
-                 fragment);
-      fragment.is_payable = true;
-      return true;
-    }
+      (is_relocation_due(check, shard_index, fragment) && !is_repair_deferred(check, shard_index));
+  if (const std::optional<NodeId> target =
+          must_relocate ? choose_target(check, shard_index, fragment)
+                        : choose_offload_target(check, shard_index, fragment)) {
+    submit_job(check, make_location(shard_index, *target), check.assessment.recoverable_ranges,
+               fragment);
+    fragment.is_payable = true;
+    return true;
   }
   const RebuildJob* job = scheduler_.find_job(check.segment_id, shard_index);
   if (job != nullptr && job->target.node_id() != fragment.node_id) {
@@ -205,7 +217,7 @@ bool RebuildPlanner::is_repair_deferred(const Check& check, uint32_t shard_index
   return false;
 }
 
-bool RebuildPlanner::is_relocation_due(const Check& check,
+bool RebuildPlanner::is_relocation_due(const Check& check, uint32_t shard_index,
                                        const IncompleteFragment& fragment) const {
   // Nothing could be copied now. If the nodes return, the new location would need a whole copy.
   const SegmentAssessment& assessment = check.assessment;
@@ -228,6 +240,13 @@ bool RebuildPlanner::is_relocation_due(const Check& check,
       node != nullptr && node->is_in_maintenance() && check.record.is_sealed() &&
       !fragment.has_node_answered) {
     return check.lowest_shard_count < kWriteQuorum;
+  }
+  // A node that is up and late probably holds the whole fragment.
+  if (fragment.silence_start_time && check.record.is_sealed() &&
+      has_one_location(check.record.layout(), shard_index)) {
+    return context_.runtime.get_time() - *fragment.silence_start_time >=
+           kSealedDelayFactor *
+               (check.is_awaited ? std::min(delay, kAwaitedRelocationDelay) : delay);
   }
   if (check.is_awaited && age >= kAwaitedRelocationDelay) return true;
   if (fragment.rebuild_error && (fragment.rebuild_error->code == ErrorCode::kNoSpace ||
@@ -303,6 +322,37 @@ std::optional<NodeId> RebuildPlanner::choose_target(const Check& check, uint32_t
   const Result<NodeId> target =
       choose_relocation_target(map, member_nodes, retired_nodes, check.segment_id, options);
   return target ? std::optional(*target) : std::nullopt;
+}
+
+std::optional<NodeId> RebuildPlanner::choose_offload_target(
+    const Check& check, uint32_t shard_index, const IncompleteFragment& fragment) const {
+  const SegmentAssessment& assessment = check.assessment;
+  const proto::SegmentLayout& layout = check.record.layout();
+  if (!context_.options.is_relocation_enabled || !check.record.is_sealed() ||
+      !fragment.has_node_answered || !assessment.possibly_committed_ranges.empty() ||
+      assessment.missing_ranges[shard_index] != assessment.recoverable_ranges ||
+      !has_one_location(layout, shard_index)) {
+    return std::nullopt;
+  }
+  if (const RebuildJob* job = scheduler_.find_job(check.segment_id, shard_index)) {
+    const NodeId target = job->target.node_id();
+    return target != fragment.node_id && is_usable_target(target) ? std::optional(target)
+                                                                  : std::nullopt;
+  }
+  const size_t backlog = scheduler_.count_queued_repairs(fragment.node_id);
+  if (backlog < kMinOffloadBacklog) return std::nullopt;
+  const std::optional<NodeId> target = choose_target(check, shard_index, fragment);
+  if (!target || !is_usable_target(*target) || context_.view.find_node(*target)->is_full() ||
+      backlog < scheduler_.count_queued_repairs(*target) + kMinOffloadBacklog) {
+    return std::nullopt;
+  }
+  SegmentNodes nodes;
+  for (uint32_t index = 0; index < kShardCount; ++index)
+    nodes[index] = get_primary_node(layout, index);
+  const int rack_excess = compute_rack_excess(*context_.view.get_map(), nodes);
+  nodes[shard_index] = *target;
+  return compute_rack_excess(*context_.view.get_map(), nodes) <= rack_excess ? target
+                                                                             : std::nullopt;
 }
 
 void RebuildPlanner::submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,

@@ -49,12 +49,17 @@ class RebuildPlanner {
   bool plan_fragment(const Check& check, uint32_t shard_index, IncompleteFragment& fragment);
   // True if the fragment stays on its absent node, because the cluster lacks space for its repair.
   bool is_repair_deferred(const Check& check, uint32_t shard_index) const;
-  bool is_relocation_due(const Check& check, const IncompleteFragment& fragment) const;
+  bool is_relocation_due(const Check& check, uint32_t shard_index,
+                         const IncompleteFragment& fragment) const;
   // True if `fragment` should return to `node_id`, which is up and has failed an earlier rebuild.
   bool can_retry_target(const Check& check, const IncompleteFragment& fragment, NodeId node_id,
                         const RangeSet& present_ranges) const;
   std::optional<NodeId> choose_target(const Check& check, uint32_t shard_index,
                                       const IncompleteFragment& incomplete) const;
+  // Returns another node for a sealed fragment that its node has lost wholly, if that node has a
+  // backlog of repairs. The whole cluster then rebuilds a lost disk.
+  std::optional<NodeId> choose_offload_target(const Check& check, uint32_t shard_index,
+                                              const IncompleteFragment& fragment) const;
   void submit_job(const Check& check, proto::FragmentLocation target, RangeSet ranges,
                   const IncompleteFragment& fragment);
   bool has_enough_nodes_for_rewrite(const SegmentHealth& health) const;

@@ -79,6 +79,11 @@ const RebuildJob* RebuildScheduler::find_job(SegmentId segment_id, uint32_t shar
   return job == jobs_.end() ? nullptr : job->second.get();
 }
 
+size_t RebuildScheduler::count_queued_repairs(NodeId node_id) const {
+  const auto queue = queues_.find({node_id, /*is_repair=*/true});
+  return queue == queues_.end() ? 0 : queue->second.entries.size();
+}
+
 RebuildScheduler::FragmentKey RebuildScheduler::get_fragment_key(const RebuildJob& job) {
   return {job.segment_id, job.target.shard_index()};
 }
@@ -128,7 +133,7 @@ Task<Result<void>> RebuildScheduler::run_job(const RebuildJob& job) {
   }
   std::shared_ptr<const SegmentSnapshot> snapshot = job.snapshot;
   if (snapshot == nullptr || context_.runtime.get_time() > job.snapshot_time + kMaxSnapshotAge) {
-    snapshot = std::make_shared<SegmentSnapshot>(co_await prober_.probe_segment(record->layout()));
+    snapshot = std::make_shared<SegmentSnapshot>(co_await prober_.probe_record(*record));
   }
   Result<void> result;
   for (const RebuildStep& step : snapshot->plan_rebuild(job.target, job.ranges)) {
@@ -177,6 +182,12 @@ Task<Result<void>> RebuildScheduler::run_step(const RebuildJob& job, const Rebui
   *request.mutable_ranges() = step.ranges.to_proto();
   request.mutable_sources()->Add(step.sources.begin(), step.sources.end());
   request.set_is_repair(job.is_repair);
+  if (job.is_repair) {
+    const bool is_copy = step.sources.front().shard_index() == job.target.shard_index();
+    co_await repair_budget_.acquire_bytes(
+        step.ranges.get_total_length() * (is_copy ? 1 : kDataShardCount), job.lowest_shard_count,
+        [&] { return is_cancelled(job); });
+  }
   const Duration timeout = job.is_repair ? kRepairStepTimeout : kBackfillStepTimeout;
   Deadline deadline = context_.runtime.get_time() + timeout;
   while (true) {

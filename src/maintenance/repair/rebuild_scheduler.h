@@ -7,6 +7,7 @@
 #include "maintenance/leader_context.h"
 #include "maintenance/reclamation/fragment_sweeper.h"
 #include "maintenance/repair/fragment_prober.h"
+#include "maintenance/repair/repair_budget.h"
 
 namespace quorumfs {
 
@@ -49,6 +50,8 @@ class RebuildScheduler {
   void cancel_job(SegmentId segment_id, uint32_t shard_index);
   // Returns null if the fragment has no queued or running job.
   const RebuildJob* find_job(SegmentId segment_id, uint32_t shard_index) const;
+  // Returns the number of repair jobs for `node_id` that have not started.
+  size_t count_queued_repairs(NodeId node_id) const;
 
  private:
   using FragmentKey = std::pair<SegmentId, uint32_t>;
@@ -81,6 +84,7 @@ class RebuildScheduler {
   prometheus::Counter& failure_count_;
   std::map<FragmentKey, std::shared_ptr<const RebuildJob>> jobs_;
   std::map<QueueKey, Queue> queues_;
+  RepairBudget repair_budget_{context_};
   TaskScope workers_;
 };
 

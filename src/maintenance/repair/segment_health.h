@@ -18,6 +18,8 @@ struct IncompleteFragment {
   // When `node_id` became the newest location, if that was after the debt began.
   TimePoint relocation_time;
   bool has_node_answered = false;
+  // Since this check, the node has been up and has answered no probe.
+  std::optional<TimePoint> silence_start_time;
   // The error of the last rebuild on `node_id`, if that failed.
   std::optional<Error> rebuild_error;
   // When a rebuild last succeeded.

@@ -187,10 +187,11 @@ bool SegmentMonitor::has_segments_to_seal() const {
   });
 }
 
-Result<proto::WaitForBackfillResponse> SegmentMonitor::poll_wait(uint64_t wait_id) {
+Result<proto::WaitForBackfillResponse> SegmentMonitor::poll_wait(
+    uint64_t wait_id, Task<std::set<SegmentId>> list_suspects) {
   waits_.remove_expired_waits(context_.runtime.get_time());
   QFS_ASSIGN_OR_RETURN(const bool is_new, waits_.renew_wait(wait_id, context_.runtime.get_time()));
-  if (is_new) tasks_.spawn(start_wait(wait_id));
+  if (is_new) tasks_.spawn(start_wait(wait_id, std::move(list_suspects)));
   proto::WaitForBackfillResponse progress = waits_.get_progress(wait_id);
   if (const std::optional<SegmentId> segment_id = waits_.find_remaining_segment(wait_id)) {
     progress.set_reason(
@@ -274,7 +275,7 @@ void SegmentMonitor::handle_job_completion(const RebuildJob& job, const Result<v
 Task<void> SegmentMonitor::load_pending_segments() {
   co_await request_checks(co_await context_.list_all_segments(
       std::bind_front(&SegmentTable::list_pending_segments, &context_.table)));
-  has_loaded_pending_segments_ = true;
+  pending_segments_loaded_.set();
 }
 
 Task<void> SegmentMonitor::dispatch_checks() {
@@ -323,14 +324,16 @@ Task<void> SegmentMonitor::check_closed_segments() {
   }
 }
 
-Task<void> SegmentMonitor::start_wait(uint64_t wait_id) {
+Task<void> SegmentMonitor::start_wait(uint64_t wait_id, Task<std::set<SegmentId>> list_suspects) {
   while (!co_await context_.replica.wait_for_read_barrier(context_.runtime.get_time() +
                                                           kPartitionCallTimeout)) {
     co_await context_.runtime.sleep_for(kAwaitedCheckInterval);
     if (!waits_.has_wait(wait_id)) co_return;
   }
-  const std::vector<SegmentId> segment_ids = co_await context_.list_all_segments(
-      std::bind_front(&SegmentTable::list_segments, &context_.table));
+  std::set<SegmentId> awaited_ids = co_await list_suspects;
+  co_await pending_segments_loaded_.wait();
+  for (const auto& [segment_id, segment] : segments_) awaited_ids.insert(segment_id);
+  const std::vector<SegmentId> segment_ids(awaited_ids.begin(), awaited_ids.end());
   waits_.set_segments(wait_id, segment_ids);
   co_await request_checks(segment_ids);
 }
@@ -373,7 +376,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
   CheckedRedundancy redundancy = get_best_redundancy(record->layout());
-  SegmentSnapshot snapshot = co_await prober_.probe_segment(record->layout());
+  SegmentSnapshot snapshot = co_await prober_.probe_record(*record);
   keep_answering_nodes(snapshot, redundancy);
   co_await wait_for_turn();
   SegmentAssessment assessment(*record, std::move(snapshot));
@@ -454,7 +457,7 @@ Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& 
   health.settled_ranges.add(ranges);
   health.observed_ranges.add(ranges);
   // A stripe can have been committed since the probe.
-  assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
+  assessment = SegmentAssessment(record, co_await prober_.probe_record(record));
 }
 
 Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& record,
@@ -489,7 +492,7 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
   }
   health.unreferenced_ranges = lasting_ranges.get_difference(references->ranges);
   if (!references->ranges.get_difference(assessment.recoverable_ranges).empty()) {
-    assessment = SegmentAssessment(record, co_await prober_.probe_segment(record.layout()));
+    assessment = SegmentAssessment(record, co_await prober_.probe_record(record));
   }
   assessment.resolve_ranges(*references);
   health.needs_reference_check = false;

@@ -47,15 +47,17 @@ class SegmentMonitor {
   bool has_segments_to_seal() const;
 
   // Until this is true, a segment that is not tracked may be open or damaged.
-  bool has_loaded_pending_segments() const { return has_loaded_pending_segments_; }
+  bool has_loaded_pending_segments() const { return pending_segments_loaded_.is_set(); }
   const std::map<SegmentId, TrackedSegment>& get_tracked_segments() const { return segments_; }
 
   // `observer`, unless it is null, is called at the start of each check. Every change of a layout
   // is followed by a check.
   void set_check_observer(CheckObserver observer) { check_observer_ = std::move(observer); }
 
-  // Starts or continues a `backfill wait`. Errors: kBusy.
-  Result<proto::WaitForBackfillResponse> poll_wait(uint64_t wait_id);
+  // Starts or continues a `backfill wait`. A new one runs `list_suspects`, and then waits for those
+  // segments and the tracked ones. Errors: kBusy.
+  Result<proto::WaitForBackfillResponse> poll_wait(uint64_t wait_id,
+                                                   Task<std::set<SegmentId>> list_suspects);
 
  private:
   // Open and sealed segments have a queue each, so that a check of all segments does not delay
@@ -79,7 +81,7 @@ class SegmentMonitor {
   Deadline get_next_start_time(size_t queue_index) const;
   void start_due_checks(size_t queue_index);
   Task<void> check_closed_segments();
-  Task<void> start_wait(uint64_t wait_id);
+  Task<void> start_wait(uint64_t wait_id, Task<std::set<SegmentId>> list_suspects);
 
   AdmissionQueue::TurnAwaiter wait_for_turn();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
@@ -103,7 +105,7 @@ class SegmentMonitor {
   CheckObserver check_observer_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;
-  bool has_loaded_pending_segments_ = false;
+  Event pending_segments_loaded_;
   // Indexed by SegmentHealth::is_sealed.
   std::array<CheckQueue, 2> queues_;
   WaitQueue queues_changed_;

@@ -18,6 +18,7 @@ using keys::kSegmentTag;
 constexpr char kHeaderTag = keys::kSegmentHeaderTag;
 constexpr char kMarkTag = 'm';       // segment id -> log index of the request
 constexpr char kCandidateTag = 'c';  // segment id -> empty
+constexpr char kMisplacedTag = 'r';  // segment id -> empty
 
 }  // namespace
 
@@ -112,6 +113,15 @@ std::vector<SegmentId> SegmentTable::list_compaction_candidates(SegmentId start_
   return list_index(encode_key(kCandidateTag), start_id, limit);
 }
 
+std::vector<SegmentId> SegmentTable::list_misplaced_segments(SegmentId start_id,
+                                                             size_t limit) const {
+  return list_index(encode_key(kMisplacedTag), start_id, limit);
+}
+
+bool SegmentTable::is_segment_misplaced(SegmentId segment_id) const {
+  return store_.get_view(encode_key(kMisplacedTag, segment_id)).has_value();
+}
+
 std::vector<SegmentTable::MarkRequest> SegmentTable::list_mark_requests(SegmentId start_id,
                                                                         size_t limit) const {
   std::vector<MarkRequest> requests;
@@ -180,6 +190,18 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     if (node.fragment_count() > 0) store_.put_record(encode_key(kNodeTag, node_id), node);
     return;
   }
+  if (update.has_set_indexed_rack()) {
+    const NodeId node_id = update.set_indexed_rack().node_id();
+    proto::StorageNodeRecord node = get_node(node_id);
+    node.set_indexed_rack(update.set_indexed_rack().rack());
+    if (node.fragment_count() > 0) store_.put_record(encode_key(kNodeTag, node_id), node);
+    return;
+  }
+  if (update.has_set_indexed_rack_limit()) {
+    proto::SegmentTableHeader header = get_header();
+    header.set_indexed_rack_limit(update.set_indexed_rack_limit());
+    return store_.put_record(encode_key(kHeaderTag), header);
+  }
   if (update.has_set_sweep_start_id()) {
     proto::SegmentTableHeader header = get_header();
     header.set_sweep_start_id(update.set_sweep_start_id());
@@ -238,6 +260,9 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
       break;
     case proto::SegmentUpdate::kRequestMark:
       return store_.put(encode_key(kMarkTag, segment_id), encode_key(log_index));
+    case proto::SegmentUpdate::kSetMisplaced:
+      if (!update.set_misplaced()) return store_.erase(encode_key(kMisplacedTag, segment_id));
+      return store_.put(encode_key(kMisplacedTag, segment_id), {});
     case proto::SegmentUpdate::kDeleteSegment:
       return delete_segment(*record);
     case proto::SegmentUpdate::kRemoveCandidate:
@@ -343,6 +368,7 @@ void SegmentTable::delete_segment(const proto::SegmentRecord& record) {
   for (const char tag : {kSegmentTag, kPendingTag, kMarkTag, kCandidateTag}) {
     store_.erase(encode_key(tag, segment_id));
   }
+  if (is_segment_misplaced(segment_id)) store_.erase(encode_key(kMisplacedTag, segment_id));
   proto::SegmentTableHeader header = get_header();
   header.set_segment_count(header.segment_count() - 1);
   header.set_duplicated_bytes(header.duplicated_bytes() - record.duplicated_bytes());

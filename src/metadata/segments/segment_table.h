@@ -66,6 +66,9 @@ class SegmentTable final : public StateMachine {
   std::vector<SegmentId> list_pending_segments(SegmentId start_id, size_t limit) const;
   std::vector<SegmentId> list_node_segments(NodeId node_id, SegmentId start_id, size_t limit) const;
   std::vector<SegmentId> list_compaction_candidates(SegmentId start_id, size_t limit) const;
+  // The index that RackBalancer keeps.
+  std::vector<SegmentId> list_misplaced_segments(SegmentId start_id, size_t limit) const;
+  bool is_segment_misplaced(SegmentId segment_id) const;
   // Lists the segments that were never marked or have lost references since their last mark.
   std::vector<MarkRequest> list_mark_requests(SegmentId start_id, size_t limit) const;
 

@@ -88,6 +88,8 @@ class GroupClient {
     co_return std::move(*response);
   }
 
+  RpcClient& get_rpc_client() const { return rpc_client_; }
+
   // Returns 0 if no response has named the leader yet.
   NodeId get_presumed_leader(GroupId group_id) const;
   // While it is called repeatedly, get_presumed_leader() follows elections without any other call,

@@ -203,6 +203,8 @@ TEST_F(FalseDeletionTest, ForwardJumpOfAllWallClocksKeepsTheSegmentOfABackup) {
 }
 
 TEST_F(FalseDeletionTest, ReferencedSegmentWithoutARecordIsAdopted) {
+  // A periodic sweep could adopt and repair the segment while the nodes return one by one.
+  options_.node.maintenance.reclamation_interval = 100h;
   start_cluster(16);
   append_to_file("file", 5000);
   writer_.reset();

@@ -17,13 +17,15 @@ class RequestCountFixture : public MaintenanceFixture,
     options_.node.controller.epoch_interval = 24h;
   }
 
-  // Appends to the file "file", with a new segment for each write.
+  // Appends to the file "file", through a new client.
   void write_segments(int segment_count) {
     ClientOptions client_options;
     client_options.data_path.segment_bytes = kSegmentBytes;
     writer_ = cluster_->connect_client("writer", client_options);
     for (int i = 0; i < segment_count; ++i) {
       append_to_file("file", kSegmentBytes);
+      // The write that finds a segment full starts its replacement.
+      append_to_file("file", 1);
       simulator_.run_for(10ms);
     }
     writer_.reset();
