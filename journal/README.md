@@ -11,6 +11,7 @@ The options for a design, their measurements, and the choice.
 - [Backfill: how debt is found, ordered and moved](decisions/backfill-scheduling.md)
 - [The priority of background work](decisions/background-priority.md)
 - [The block cache follows the live data](decisions/block-cache.md)
+- [Bound background work per node](decisions/bounded-background-work.md)
 - [Bursts below the capacity, and more clients than the capacity](decisions/bursts-and-backoff.md)
 - [One session per client and partition](decisions/client-sessions.md)
 - [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
@@ -53,6 +54,7 @@ The options for a design, their measurements, and the choice.
 - [The cost of validating every read](decisions/read-validation.md)
 - [Rebalancing, writable space and low-space reclamation](decisions/rebalancing.md)
 - [Marking without all partitions](decisions/referring-partitions.md)
+- [Where large files and repairs go](decisions/repair-placement.md)
 - [Reserve space for backfill and repair](decisions/repair-reserve.md)
 - [Copying the replica of a large, busy partition](decisions/replica-copies.md)
 - [Reported redundancy](decisions/reported-redundancy.md)
@@ -64,6 +66,7 @@ The options for a design, their measurements, and the choice.
 - [Storage layout: write-once pages, partial blocks in the index](decisions/storage-layout.md)
 - [Stragglers: quorum, avoidance and hedging](decisions/stragglers.md)
 - [One tree copy for `put`, `get` and the restore of a path](decisions/tree-copy.md)
+- [Verify sealed data without probing it](decisions/verifying-sealed-data.md)
 - [The version gate](decisions/version-gate.md)
 - [Watcher records](decisions/watcher-records.md)
 - [Dividing the write deadline](decisions/write-deadline.md)
