@@ -1,5 +1,6 @@
 #include "rpc/datagram_cipher.h"
 
+#include <nettle/memops.h>
 #include <openssl/rand.h>
 
 #include <cstring>
@@ -11,24 +12,11 @@ namespace {
 
 constexpr std::string_view kTrafficKeyLabel = "quorumfs-datagram-key-v1";
 constexpr size_t kTagBytes = 16;
-// Exceeds the number of clients. A context takes about 1 KiB.
+// Exceeds the number of clients. A context takes about 4 KiB.
 constexpr size_t kMaxCachedContextCount = 16384;
 
-// Encrypts or decrypts `input` into `output`.
-void transform_bytes(EVP_CIPHER_CTX* context, const unsigned char* nonce, std::string_view input,
-                     char* output) {
-  int length = 0;
-  QFS_CHECK(EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce, -1) == 1);
-  QFS_CHECK(EVP_CipherUpdate(context, reinterpret_cast<unsigned char*>(output), &length,
-                             reinterpret_cast<const unsigned char*>(input.data()),
-                             static_cast<int>(input.size())) == 1);
-}
-
-// Returns false if the tag of a decryption does not match. GCM has no final output.
-bool finish_transformation(EVP_CIPHER_CTX* context) {
-  unsigned char output = 0;
-  int length = 0;
-  return EVP_CipherFinal_ex(context, &output, &length) == 1;
+const uint8_t* get_bytes(std::string_view text) {
+  return reinterpret_cast<const uint8_t*>(text.data());
 }
 
 }  // namespace
@@ -39,44 +27,38 @@ DatagramCipher::DatagramCipher(const ClusterKey& key, uint32_t datagrams_per_key
   static_assert(sizeof(Header) + kTagBytes == kOverheadBytes);
 }
 
-DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id,
-                                                       bool is_encrypting) const {
+DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id) const {
   check_heap_headroom();
   const Secret traffic_key = derive_secret(
       client_key_.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
-  Context context(EVP_CIPHER_CTX_new());
-  if (context == nullptr) throw std::bad_alloc();
-  QFS_CHECK(EVP_CipherInit_ex(context.get(), EVP_aes_256_gcm(), nullptr, traffic_key.data(),
-                              nullptr, is_encrypting ? 1 : 0) == 1);
+  auto context = std::make_unique_for_overwrite<gcm_aes256_ctx>();
+  gcm_aes256_set_key(context.get(), traffic_key.data());
   return context;
 }
 
 void DatagramCipher::replace_encryption_keys() {
   encryption_context_.reset();
   check_heap_headroom();
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
-      EVP_MAC_fetch(nullptr, "SIPHASH", nullptr), EVP_MAC_free);
-  QFS_CHECK(algorithm != nullptr);
-  nonce_context_.reset(EVP_MAC_CTX_new(algorithm.get()));
-  if (nonce_context_ == nullptr) throw std::bad_alloc();
-  QFS_CHECK(RAND_priv_bytes(nonce_key_.data(), nonce_key_.size()) == 1);
+  std::array<uint8_t, size_t{2} * AES256_KEY_SIZE> nonce_keys{};
+  QFS_CHECK(RAND_priv_bytes(nonce_keys.data(), nonce_keys.size()) == 1);
+  gcm_aes256_set_key(&nonce_hash_context_, nonce_keys.data());
+  aes256_set_encrypt_key(&nonce_cipher_context_, nonce_keys.data() + AES256_KEY_SIZE);
   QFS_CHECK(RAND_bytes(key_id_.data(), key_id_.size()) == 1);
   sequence_ = 0;
-  encryption_context_ = create_context(key_id_, /*is_encrypting=*/true);
+  encryption_context_ = create_context(key_id_);
 }
 
+// GMAC is a universal hash even if `sequence_` repeats. Its encryption is therefore a pseudorandom
+// function, as in RFC 8452.
 DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
-  EVP_MAC_CTX* context = nonce_context_.get();
-  const uint64_t sequence = sequence_++;
-  std::array<unsigned char, 16> hash{};
-  size_t length = 0;
-  QFS_CHECK(EVP_MAC_init(context, nonce_key_.data(), nonce_key_.size(), nullptr) == 1);
-  QFS_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(&sequence),
-                           sizeof sequence) == 1);
-  QFS_CHECK(EVP_MAC_update(context, reinterpret_cast<const unsigned char*>(plaintext.data()),
-                           plaintext.size()) == 1);
-  QFS_CHECK(EVP_MAC_final(context, hash.data(), &length, hash.size()) == 1);
-  Nonce nonce;
+  Nonce nonce{};
+  std::memcpy(nonce.data(), &sequence_, sizeof sequence_);
+  ++sequence_;
+  std::array<uint8_t, AES_BLOCK_SIZE> hash{};
+  gcm_aes256_set_iv(&nonce_hash_context_, nonce.size(), nonce.data());
+  gcm_aes256_update(&nonce_hash_context_, plaintext.size(), get_bytes(plaintext));
+  gcm_aes256_digest(&nonce_hash_context_, hash.size(), hash.data());
+  aes256_encrypt(&nonce_cipher_context_, hash.size(), hash.data(), hash.data());
   std::memcpy(nonce.data(), hash.data(), nonce.size());
   return nonce;
 }
@@ -84,14 +66,13 @@ DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
 std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext) {
   QFS_CHECK(plaintext.size() + kOverheadBytes <= ciphertext_.size());
   if (!encryption_context_ || sequence_ == datagrams_per_key_) replace_encryption_keys();
-  EVP_CIPHER_CTX* context = encryption_context_.get();
+  gcm_aes256_ctx* context = encryption_context_.get();
   const Header header{.key_id = key_id_, .nonce = derive_nonce(plaintext)};
   std::memcpy(ciphertext_.get_mutable_data(), &header, sizeof header);
-  char* body = ciphertext_.get_mutable_data() + sizeof header;
-  transform_bytes(context, header.nonce.data(), plaintext, body);
-  QFS_CHECK(finish_transformation(context));
-  QFS_CHECK(
-      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, body + plaintext.size()) == 1);
+  auto* body = reinterpret_cast<uint8_t*>(ciphertext_.get_mutable_data()) + sizeof header;
+  gcm_aes256_set_iv(context, header.nonce.size(), header.nonce.data());
+  gcm_aes256_encrypt(context, plaintext.size(), body, get_bytes(plaintext));
+  gcm_aes256_digest(context, kTagBytes, body + plaintext.size());
   return {ciphertext_.data(), plaintext.size() + kOverheadBytes};
 }
 
@@ -101,18 +82,17 @@ std::optional<std::string_view> DatagramCipher::decrypt_datagram(std::string_vie
   std::memcpy(&header, datagram.data(), sizeof header);
   if (header.magic != Header().magic) return std::nullopt;
   const std::string_view body = datagram.substr(sizeof header, datagram.size() - kOverheadBytes);
-  std::array<char, kTagBytes> tag{};
-  datagram.copy(tag.data(), tag.size(), datagram.size() - tag.size());
 
   const auto cached = decryption_contexts_.find(header.key_id);
   Context new_context;
-  if (cached == decryption_contexts_.end()) {
-    new_context = create_context(header.key_id, /*is_encrypting=*/false);
-  }
-  EVP_CIPHER_CTX* context = new_context ? new_context.get() : cached->second.get();
-  transform_bytes(context, header.nonce.data(), body, plaintext_.get_mutable_data());
-  QFS_CHECK(EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag.data()) == 1);
-  if (!finish_transformation(context)) return std::nullopt;
+  if (cached == decryption_contexts_.end()) new_context = create_context(header.key_id);
+  gcm_aes256_ctx* context = new_context ? new_context.get() : cached->second.get();
+  std::array<uint8_t, kTagBytes> tag{};
+  gcm_aes256_set_iv(context, header.nonce.size(), header.nonce.data());
+  gcm_aes256_decrypt(context, body.size(),
+                     reinterpret_cast<uint8_t*>(plaintext_.get_mutable_data()), get_bytes(body));
+  gcm_aes256_digest(context, tag.size(), tag.data());
+  if (memeql_sec(tag.data(), get_bytes(body) + body.size(), tag.size()) == 0) return std::nullopt;
 
   // Only authentic datagrams change the cache.
   if (new_context) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <openssl/evp.h>
+#include <nettle/gcm.h>
 
 #include <array>
 #include <memory>
@@ -17,6 +17,8 @@ namespace quorumfs {
 // with a nonce that is a keyed hash of a counter and the plaintext. Copies of one process's memory,
 // such as cloned virtual machines, therefore repeat a nonce only in an identical datagram. It does
 // not detect replays. Not thread-safe.
+//
+// It uses Nettle, because the parameter lookups of OpenSSL cost more than a short message itself.
 class DatagramCipher {
  public:
   // The header and the tag.
@@ -35,11 +37,7 @@ class DatagramCipher {
  private:
   using KeyId = std::array<unsigned char, 8>;
   using Nonce = std::array<unsigned char, 12>;
-  struct ContextDeleter {
-    void operator()(EVP_CIPHER_CTX* context) const { EVP_CIPHER_CTX_free(context); }
-    void operator()(EVP_MAC_CTX* context) const { EVP_MAC_CTX_free(context); }
-  };
-  using Context = std::unique_ptr<EVP_CIPHER_CTX, ContextDeleter>;
+  using Context = std::unique_ptr<gcm_aes256_ctx>;
 
   // Needs no additional authenticated data: `magic` is constant, and the other members select the
   // key and the nonce.
@@ -49,7 +47,7 @@ class DatagramCipher {
     Nonce nonce{};
   };
 
-  Context create_context(const KeyId& key_id, bool is_encrypting) const;
+  Context create_context(const KeyId& key_id) const;
   void replace_encryption_keys();
   Nonce derive_nonce(std::string_view plaintext);
 
@@ -58,9 +56,9 @@ class DatagramCipher {
   KeyId key_id_{};
   // Counts the datagrams of `key_id_`.
   uint32_t sequence_ = 0;
-  // Known only to this instance.
-  std::array<unsigned char, 16> nonce_key_{};
-  std::unique_ptr<EVP_MAC_CTX, ContextDeleter> nonce_context_;
+  // Their keys are known only to this instance.
+  gcm_aes256_ctx nonce_hash_context_{};
+  aes256_ctx nonce_cipher_context_{};
   Context encryption_context_;
   absl::flat_hash_map<KeyId, Context> decryption_contexts_;
   Buffer ciphertext_ = Buffer::allocate(kMaxDatagramBytes);
