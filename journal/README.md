@@ -89,6 +89,7 @@ Measurements and prototypes, including those that failed.
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
 - [Reclamation and write latency](experiments/reclamation-latency.md)
+- [The shard round on separate machines](experiments/shard-round-on-separate-machines.md)
 - [Model-checking write leases](experiments/write-lease-model.md)
 - [Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases](experiments/write-performance-0.4.0.md)
 - [Timelines of one write](experiments/write-timeline.md)

@@ -121,7 +121,7 @@ Task<void> Journal::write_batches() {
     QueuedBatch& batch = queued_batches_.front();
     const TimePoint start_time = runtime_.get_time();
     const uint64_t record_count = batch.last_sequence - batch.first_sequence + 1;
-    const Duration interval = pacer_ ? pacer_->get_interval(record_count, batch.length) : 0s;
+    const Duration interval = pacer_ ? pacer_->choose_interval(record_count, batch.length) : 0s;
     if (interval > 0s) pacing_handler_(start_time + interval);
     if (Result<void> result = co_await write_batch(batch); !result) {
       record_failure(std::move(result.error()));

@@ -14,9 +14,10 @@ class WritePacer {
  public:
   explicit WritePacer(int core_count) : core_count_(core_count) {}
 
-  // Returns the minimum time from the start of this write to that of the next.
-  Duration get_interval(uint64_t record_count, size_t batch_bytes) const {
-    if (core_count_ >= kShareDivisor || record_count < kMinRecordCount ||
+  // Call it once per write. Returns the minimum time from its start to that of the next.
+  Duration choose_interval(uint64_t record_count, size_t batch_bytes) {
+    small_batch_count_ = record_count < kMinRecordCount ? small_batch_count_ + 1 : 0;
+    if (core_count_ >= kShareDivisor || small_batch_count_ >= kMaxSmallBatchCount ||
         batch_bytes > kMaxBatchBytes) {
       return 0s;
     }
@@ -31,11 +32,15 @@ class WritePacer {
   static constexpr int kShareDivisor = 8;
   // A few writers that wait for their records would only be delayed.
   static constexpr uint64_t kMinRecordCount = 8;
+  // Unpaced batches are small, so one small batch must not end the pacing.
+  static constexpr uint64_t kMaxSmallBatchCount = 8;
   // The fixed cost is a small part of a longer write.
   static constexpr size_t kMaxBatchBytes = 512 << 10;
-  static constexpr Duration kMaxInterval = 8ms;
+  static constexpr Duration kMaxInterval = 3ms;
 
   int core_count_;
+  // Since the last batch of at least kMinRecordCount records.
+  uint64_t small_batch_count_ = kMaxSmallBatchCount;
   LatencyEstimate write_duration_{0s};
 };
 

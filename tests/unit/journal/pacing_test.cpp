@@ -46,18 +46,25 @@ class JournalPacingTest : public testing::Test {
 
 TEST_F(JournalPacingTest, BusyJournalTakesAnEighthOfTheMachine) {
   disk.set_injected_delay(1ms);
-  set_core_count(2);
-  EXPECT_LT(write_records(10'000, 100us), 7ms);
-  EXPECT_NEAR(paced_write_count, 225, 25);
+  set_core_count(4);
+  EXPECT_LT(write_records(10'000, 100us), 4ms);
+  EXPECT_NEAR(paced_write_count, 450, 50);
   set_core_count(8);
   write_records(1000, 100us);
   EXPECT_EQ(paced_write_count, 0);
 }
 
+TEST_F(JournalPacingTest, FewSmallBatchesDoNotEndThePacing) {
+  disk.set_injected_delay(1ms);
+  write_records(1000, 100us);
+  write_records(3, 4ms);
+  EXPECT_EQ(paced_write_count, 3);
+}
+
 TEST_F(JournalPacingTest, PacingEndsWithTheLoad) {
   disk.set_injected_delay(1ms);
   write_records(1000, 100us);
-  write_records(10, 2ms);
+  write_records(20, 2ms);
   EXPECT_LT(write_records(100, 2ms), 1500us);
   EXPECT_EQ(paced_write_count, 0);
 }
