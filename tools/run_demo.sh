@@ -9,7 +9,19 @@ cluster_directory=$(mktemp --directory /var/tmp/quorumfs-demo.XXXXXX)
 trap '"$quorumfs" cluster down "$cluster_directory" && rm -rf "$cluster_directory"' EXIT
 
 night_options=(--config "$cluster_directory/cluster.toml" --slow-percent 1 --retention 4)
-if (exec 3<>/dev/fuse) 2>/dev/null && "$quorumfs" cluster up "$cluster_directory" --mounts 2; then
+if (exec 3<>/dev/fuse) 2>/dev/null &&
+    "$quorumfs" cluster up "$cluster_directory" --mounts 2 --mount-options hard; then
+  (
+    # The set-up of docs/farm.md.
+    export QUORUMFS_CONFIG=$cluster_directory/cluster.toml
+    set -x
+    "$quorumfs" volume create /show
+    "$quorumfs" volume set /show --bytes 1G
+    "$quorumfs" write-once on /show
+    dd if=/dev/urandom of="$cluster_directory/mnt0/show/0001.exr" bs=8K count=2048
+    cmp "$cluster_directory"/mnt{0,1}/show/0001.exr
+    "$quorumfs" volume usage /show
+  )
   for index in 0 1; do
     night_options+=(--mount "$cluster_directory/mnt$index"
                     --mount-pid "$(cat "$cluster_directory/run/client.$index.pid")")

@@ -19,6 +19,8 @@ class ClusterUpCommand final : public Command {
         ->check(CLI::Range(kShardCount, kMaxLocalNodeCount));
     app.add_option("--mounts", mount_count_, "Default: 1, or as many as DIR has")
         ->check(CLI::Range(0, kMaxLocalMountCount));
+    app.add_option("--mount-options", mount_options_,
+                   "As `mount -o`, for the mounts that start now");
     app.add_option("--partitions", partition_count_,
                    "Metadata partitions. Default: 4, or as many as DIR has")
         ->check(CLI::Range(1U, 256U));
@@ -47,7 +49,7 @@ class ClusterUpCommand final : public Command {
     }
 
     Result<void> result = start_nodes(layout, addresses, partition_count_);
-    if (result) result = start_mounts(layout, mount_count);
+    if (result) result = start_mounts(layout, mount_count, mount_options_);
     if (!result) {
       // A new cluster that cannot start leaves no processes behind.
       if (is_new) std::ignore = stop_processes(layout);
@@ -58,11 +60,17 @@ class ClusterUpCommand final : public Command {
     for (int index = 0; index < mount_count; ++index) {
       fmt::print("Mounted at {}\n", layout.get_mount_path(index));
     }
+    if (is_new && mount_count > 0 && mount_options_.empty()) {
+      fmt::print(
+          "Writes fail in an outage. For render jobs, use `--mount-options hard`, volumes and "
+          "write-once trees: see docs/farm.md.\n");
+    }
     return {};
   }
 
  private:
   std::string directory_;
+  std::string mount_options_;
   LocalClusterSettings settings_;
   std::optional<int> mount_count_;
   std::optional<uint32_t> partition_count_;

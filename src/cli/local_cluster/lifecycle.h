@@ -18,7 +18,8 @@ Result<void> start_nodes(const LocalClusterLayout& layout,
 
 // Starts those of the first `mount_count` mounts that do not run.
 // Errors: kNotSupported if FUSE is unavailable.
-Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count);
+Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count,
+                          const std::string& mount_options);
 
 // Unmounts, and then stops the nodes. Paused and unresponsive processes are stopped too.
 Result<void> stop_processes(const LocalClusterLayout& layout);

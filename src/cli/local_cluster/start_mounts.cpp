@@ -7,7 +7,8 @@
 
 namespace quorumfs {
 
-Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count) {
+Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count,
+                          const std::string& mount_options) {
   if (mount_count > 0) QFS_RETURN_IF_ERROR(check_fuse_available());
   std::map<int, Process> launchers;
   for (int index = 0; index < mount_count; ++index) {
@@ -19,10 +20,15 @@ Result<void> start_mounts(const LocalClusterLayout& layout, int mount_count) {
     }
     if (!is_mounted(path)) QFS_RETURN_IF_ERROR(create_directory_tree(path));
     const std::string log_path = layout.get_mount_log_path(index);
-    QFS_ASSIGN_OR_RETURN(Process launcher,
-                         Process::spawn({"mount", "--config", layout.get_client_config_path(), path,
-                                         layout.get_mount_argument(index), "--log-file", log_path},
-                                        log_path));
+    std::vector<std::string> arguments{"mount",
+                                       "--config",
+                                       layout.get_client_config_path(),
+                                       path,
+                                       layout.get_mount_argument(index),
+                                       "--log-file",
+                                       log_path};
+    if (!mount_options.empty()) arguments.push_back("--options=" + mount_options);
+    QFS_ASSIGN_OR_RETURN(Process launcher, Process::spawn(arguments, log_path));
     launchers.emplace(index, std::move(launcher));
   }
   for (const auto& [index, launcher] : launchers) {
