@@ -26,6 +26,7 @@ The options for a design, their measurements, and the choice.
 - [Restarting on a full file system](decisions/full-file-system.md)
 - [The history checker](decisions/history-checker.md)
 - [Isolating a hung disk](decisions/hung-disks.md)
+- [Write-once trees, published trees and temporary files](decisions/immutable-trees.md)
 - [Pacing the storage journal](decisions/journal-pacing.md)
 - [Large transfers and small-file reads](decisions/large-transfers.md)
 - [The pipeline of a large write](decisions/large-write-pipeline.md)

@@ -31,11 +31,12 @@ FinalExtentCache::FinalExtentCache(Runtime& runtime, const ClusterView& cluster_
       cache_(cluster_view, kMaxCacheBytes) {}
 
 void FinalExtentCache::add_file(const FileAttributes& attributes) {
-  if (attributes.has_final_contents())
-    find_or_add_file(*cache_.get_contents(), attributes.handle, attributes.size);
+  if (!attributes.has_final_contents()) return erase_file(attributes.handle);
+  find_or_add_file(*cache_.get_contents(), attributes.handle, attributes.size);
 }
 
 bool FinalExtentCache::has_file(FileHandle handle) {
+  if (const auto attributes = published_trees_.find_attributes(handle)) add_file(*attributes);
   return cache_.get_contents()->contains(handle);
 }
 

@@ -16,7 +16,7 @@ class FinalExtentCache {
   FinalExtentCache(Runtime& runtime, const ClusterView& cluster_view, MetadataSession& session,
                    PublishedTreeCache& published_trees);
 
-  // Does nothing unless `attributes` have final contents.
+  // Erases the file instead unless `attributes` have final contents.
   void add_file(const FileAttributes& attributes);
   bool has_file(FileHandle handle);
   // Call it after a failed read of the file's data.

@@ -63,20 +63,19 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     co_return make_error(ErrorCode::kFileGone, "the node precedes a restore or recovery");
   }
   if (node->mapping.has_private_pages) co_return true;
-  if (!node->mapping.has_final_pages && !node->kernel_attributes.get_latest().has_final_contents())
+  if (!node->kernel_attributes.get_latest().has_final_contents()) {
+    // A lookup can show a restore before the cluster map does.
+    node->mapping.has_final_pages = false;
     co_return false;
+  }
   if ((flags & O_ACCMODE) == O_RDONLY) co_return co_await verify_pages(node);
   if ((flags & O_ACCMODE) != O_RDWR) co_return true;
 
   // mmap(2) sends no request, so nothing else keeps a store from changing the pages of all readers.
   const std::optional<uint64_t> call_flags =
       co_await read_open_flags(context_.caller_inspector, thread_id);
-  if (!call_flags) {
-    node->mapping.has_final_pages = false;
-    co_return false;
-  }
   // The truncation of this node fails, so the program never gets this descriptor.
-  if (*call_flags & O_TRUNC) co_return true;
+  if (call_flags.value_or(0) & O_TRUNC) co_return true;
   if (is_repetition) {
     co_return make_error(ErrorCode::kNotPermitted, "O_RDWR needs a name of the frozen file");
   }
@@ -99,7 +98,7 @@ Task<Result<void>> FrozenFiles::prepare_truncation(pid_t thread_id, const MountN
     co_return {};
   }
   // In these cases no further lookup would follow. The truncation of a frozen file is then refused.
-  if (!thread || thread.mapped().node_id != node.node_id ||
+  if (!thread || node.mapping.has_private_pages || thread.mapped().node_id != node.node_id ||
       (recreation && recreation->entry == thread.mapped().entry)) {
     co_return {};
   }

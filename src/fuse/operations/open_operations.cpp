@@ -78,6 +78,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
             context.client.get_writer_registry().record_failed_write(handle);
             context.failed_write_log.record_failure(origin, error);
           });
+      if (attributes.is_write_once) open_file.write_buffer->enable_commit_delay();
     }
   }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();

@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kMaxRunCount = 9;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
+// See enable_commit_delay(), and journal/decisions/immutable-trees.md.
+constexpr Duration kMaxCommitDelay = 100ms;
+constexpr size_t kMinUndelayedBytes = 1 << 20;
 
 }  // namespace
 
@@ -60,12 +63,15 @@ Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBit
     run->reserved_bytes += reserved_bytes;
   }
   run->append_data(std::move(data));
+  if (is_commit_due()) commit_requested_.notify_all();
   start_pipelined_attempts();
   co_return {};
 }
 
 Task<void> WriteBuffer::wait_for_writes() {
   const uint64_t run_count = committed_run_count_ + runs_.size();
+  awaited_run_count_ = run_count;
+  commit_requested_.notify_all();
   co_await progressed_.wait_until([&] { return error_ || committed_run_count_ >= run_count; });
 }
 
@@ -85,6 +91,11 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
                              set_id_bits == run.set_id_bits &&
                              run.length + size <= sizer_.get_part_length();
   return is_extensible ? &run : nullptr;
+}
+
+bool WriteBuffer::is_commit_due() const {
+  return !delays_commits_ || awaited_run_count_ > committed_run_count_ || runs_.size() > 1 ||
+         runs_.front().length >= kMinUndelayedBytes;
 }
 
 void WriteBuffer::start_pipelined_attempts() {
@@ -133,6 +144,8 @@ Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
 
 Task<void> WriteBuffer::commit_runs() {
   while (!runs_.empty()) {
+    if (!is_commit_due())
+      co_await commit_requested_.wait(client_.get_runtime().get_time() + kMaxCommitDelay);
     start_pipelined_attempts();
     const Result<WriteResult> result = co_await commit_run(runs_.front());
     runs_.pop_front();

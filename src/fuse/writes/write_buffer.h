@@ -28,6 +28,9 @@ class WriteBuffer {
   // The same, but all of those writes share one retry deadline, which bounds the wait.
   // Errors: that of the first write that failed.
   Task<Result<void>> flush_writes();
+  // Lets a small commit wait for further writes. For a file that nobody follows while it grows.
+  void enable_commit_delay() { delays_commits_ = true; }
+
   bool is_empty() const { return runs_.empty(); }
   bool has_failed() const { return error_.has_value(); }
   WriteSizer& get_sizer() { return sizer_; }
@@ -58,6 +61,7 @@ class WriteBuffer {
 
   Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
   void start_pipelined_attempts();
+  bool is_commit_due() const;
   Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate);
   Task<Result<WriteResult>> commit_run(Run& run);
   Task<void> commit_runs();
@@ -71,6 +75,10 @@ class WriteBuffer {
   std::list<Run> runs_;
   WriteSizer sizer_{client_.get_runtime()};
   uint64_t committed_run_count_ = 0;
+  // A caller waits for the runs below this count.
+  uint64_t awaited_run_count_ = 0;
+  bool delays_commits_ = false;
+  WaitQueue commit_requested_;
   std::optional<Error> error_;
   WaitQueue progressed_;
   TaskScope scope_;

@@ -144,9 +144,9 @@ def test_pages_from_before_the_freeze_are_not_served(directories):
             assert mapping[:] == b"old"
         # Its reply follows the release, which ends the watch.
         second.stat()
-        os.pwrite(writer, b"newer", 0)
+        os.pwrite(writer, b"new", 0)
     wait_until(lambda: is_frozen(first))
-    assert second.read_bytes() == b"newer"
+    assert second.read_bytes() == b"new"
 
 
 def test_cached_frame_is_read_mapped_and_sent_without_the_mount(shared_cluster, directories):
@@ -212,14 +212,6 @@ def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster)
     cluster.run_command("write-once", "on", "/")
     backup_path = cluster.directory / "backup"
     flags = os.O_WRONLY | os.O_CREAT | os.O_DSYNC
-    with open_descriptor(first / "failed", flags) as descriptor:
-        os.write(descriptor, b"part")
-        cluster.pause_nodes(range(cluster.node_count))
-        with expect_errno(errno.EIO, errno.ETIMEDOUT):
-            os.write(descriptor, b"rest")
-        cluster.resume_nodes(range(cluster.node_count))
-    assert not is_frozen(first / "failed")
-
     with open_descriptor(second / "restored", flags) as descriptor:
         os.write(descriptor, b"old")
         cluster.run_command("admin", "backup", backup_path)
@@ -240,3 +232,11 @@ def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster)
         file.write(b"er")
     assert (first / "restored").read_bytes() == b"older"
     cluster.run_command("fsck")
+
+    with open_descriptor(first / "failed", flags) as descriptor:
+        os.write(descriptor, b"part")
+        cluster.pause_nodes(range(cluster.node_count))
+        with expect_errno(errno.EIO, errno.ETIMEDOUT):
+            os.write(descriptor, b"rest")
+        cluster.resume_nodes(range(cluster.node_count))
+    assert not is_frozen(first / "failed")

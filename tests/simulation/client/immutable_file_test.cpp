@@ -96,6 +96,14 @@ TEST_F(ImmutableFileTest, FileWhoseLastWriterFailedIsNotFrozenByAnEarlierWriter)
   EXPECT_FALSE(close_writer(*first));
 }
 
+TEST_F(ImmutableFileTest, FailedWriteOfTheOnlyWriterPreventsTheFreeze) {
+  get_value(run(*first, first->set_attributes(file, {.is_write_once = true})));
+  open_for_writing(*first);
+  get_value(append_text(*first, "data"));
+  first->get_writer_registry().record_failed_write(file);
+  EXPECT_FALSE(close_writer(*first));
+}
+
 TEST_F(ImmutableFileTest, CachedExtentsAreFetchedAgainAfterCompaction) {
   const InodeId directory_id = create_directory("/tree");
   create_files(directory_id, 2);
@@ -125,7 +133,9 @@ TEST_F(ImmutableFileTest, FirstReadsOfAPublishedDirectoryFetchTheMetadataOfAllIt
   for (int index = 0; index < kFileCount; ++index) {
     if (index == kFirstUnneededIndex) block_requests_to_metadata("first");
     const std::string& name = page.entries[index].name;
-    file = get_value(run(*first, first->look_up_entry(directory_id, name))).handle;
+    PublishedTreeCache& cache = first->get_published_tree_cache();
+    const PublishedEntry entry = get_value(run(*first, cache.look_up_entry(directory_id, name)));
+    file = entry.attributes.value_or(FileAttributes()).handle;
     EXPECT_EQ(get_value(run(*first, first->get_attributes(file))).size, name.size());
     EXPECT_EQ(read_text(*first), name);
   }

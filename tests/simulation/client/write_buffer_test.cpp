@@ -41,6 +41,21 @@ TEST_F(WriteBufferTest, AppendsApplyOnceAndInOrderAfterAShortOutage) {
   EXPECT_EQ(read_text(*second), "ab");
 }
 
+TEST_F(WriteBufferTest, DelayedCommitJoinsSpacedWritesAndEndsAtAFlush) {
+  buffer.enable_commit_delay();
+  const uint64_t initial_version = get_value(run(*second, second->get_attributes(file))).version;
+  for (const std::string_view text : {"a", "b", "c"}) {
+    add_append(text);
+    simulator.run_for(20ms);
+  }
+  simulator.run_for(1s);
+  EXPECT_EQ(get_value(run(*second, second->get_attributes(file))).version, initial_version + 1);
+  add_append("d");
+  EXPECT_TRUE(is_ok(flush_writes()));
+  EXPECT_LT(elapsed, 50ms);
+  EXPECT_EQ(read_text(*second), "abcd");
+}
+
 TEST_F(WriteBufferTest, LongOutageFailsAllQueuedWritesAfterOneRetryTimeout) {
   set_three_storage_nodes_paused(true);
   for (int i = 0; i < 5; ++i) {

@@ -1,0 +1,44 @@
+# Write-once trees, published trees and temporary files
+
+## Problem
+
+OpenEXR writes and reads a frame in about 1,600 calls, and each was a round trip. Each start of Python repeated about 950 requests.
+Read leases on files had removed some of them, but needed recalls and clocks. Data that cannot change needs neither.
+
+## Results
+
+Metadata requests by the nodes' `rpc_requests_total`, on a local cluster of 18 nodes, one run each.
+
+| Job | Ordinary tree | Write-once or published |
+|---|---|---|
+| `oiiotool` writes a frame of 2048 x 1080 | 1,620 | 29 |
+| Another mount reads it, cold | 1,699 | 36, of which 1 is for extents |
+| The same, warm | 1,686 | 26, for its opens and `stat` calls |
+| 100 times `open`, `pread` and `close` | 204 | 102 |
+| Python imports numpy, cold | 885 | 54 |
+| The same, warm | 974 | 0, or 2 for the leases on the ancestors |
+| Another mount reads 1,000 files of one directory | 6,047 | 14 |
+
+| Single change | Before | After |
+|---|---|---|
+| A buffered commit waits for 1 MiB or 100 ms | 103 commits per frame | 14 |
+| A read also maps the next files of its directory | 1,000 extent queries for those files; 94 for numpy | 7; 19 |
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Are the contents still those of the closing client? | Comparing `version`. Compaction raises it, so a file would sometimes not freeze | A flag in the writer's registration |
+| How are writers registered? | As claims. Those are sent after 1 to 2 s, which is too late for a buffered write | In the inode, by the creation, a commit or a mutation of their own |
+| How does a library's first write register? | By a mutation before it, which would add to the write's 2 s | The commit registers its client |
+| A store to a shared mapping of a frozen file | Invalidating the page after its refused write. Other readers see the store until then | A separate kernel inode for each `O_RDWR` |
+| Absent names | A flag in each lookup response. A search path would still cost one request per name | The directory's listing answers them |
+| Reads of published data without a read barrier | An isolated replica would serve a deleted tree without a bound | Any replica, with the barrier. Listings leave few requests |
+| `FOPEN_CACHE_DIR` | The kernel's listing has no timeout | The mount answers from its own |
+| `O_TMPFILE` | A hidden name, which listings, `rmdir` and a dead mount would expose | A retained inode with an owner |
+| `sendfile` of an ordinary file | `EINVAL` for every destination. nginx has sent its headers by then, and delivers no body | The page cache for sockets, which the file's watch invalidates. Such a call can be torn |
+
+## Mistakes
+
+- The first version mapped no further files on a mount, although its simulation passed: the mount calls the directory cache directly, and only `Client::look_up_entry` told the extent cache of a file. Counting the requests of a real program showed it.
+- The first version let an `O_RDWR` whose flags it could not read share the readers' pages. It now gets its own inode, at the price of `EPERM` if it has `O_TRUNC`.
