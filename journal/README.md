@@ -257,6 +257,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A lossy recovery destroyed files that nobody had changed](bugs/recovery-undoes-swaps.md)
 - [`tail -F` stays with the old contents of a recreated file (not fixed)](bugs/recreation-keeps-inode-number.md)
 - [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
+- [A client refuses writes after its own pause](bugs/refusals-after-client-pause.md)
 - [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
 - [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
@@ -279,6 +280,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
+- [Route checks keep overloaded leaders overloaded](bugs/route-checks-sustain-an-overload.md)
 - [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
 - [A scrub pass repaired only the first unreadable region of a fragment](bugs/scrub-stops-at-first-bad-sector.md)
 - [A seal omitted ranges of files and backups](bugs/seal-omits-ranges.md)

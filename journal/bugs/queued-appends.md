@@ -15,6 +15,11 @@ Threads that share a descriptor also wait for `f_pos_lock`. So the mount receive
 - Search `/proc` for threads that sleep in a write to the file, and commit their buffers ahead. It gives no bound, because the search can miss threads, and a thread that is taken for a waiter
   after its call has been committed gets its record stored twice. That trades a delay for wrong data.
 
+**Why the requests allow no fix.** With N waiting threads and a latency L, the lock makes the last success come after N x L. So calls beyond 2 s / L can only be refused.
+Now take the same threads behind a mutex of their own, as in a logging library. Each `write` takes only L and meets the promise. But the mount receives the same
+requests at the same times, because `fuse_in_header` and `fuse_write_in` carry no time. Any rule that refuses the first program therefore also fails most writes of the second.
+Sampling `/proc` for sleeping threads, only to refuse them, could separate the two without a risk to data. It would miss threads too, and was not built.
+
 **Related waits.** The same lock makes a write wait for a truncation. `inode_lock` and the wait for a page write ignore signals, so a killed process stays until the mount answers the holder. No request reveals such a waiter.
 `fs.fuse.default_request_timeout` cannot be turned off by one mount. `PR_SET_IO_FLUSHER` was not added: it needs `CAP_SYS_RESOURCE`, which the test machine withholds, and no hang in reclaim has been seen.
 

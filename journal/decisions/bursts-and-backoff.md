@@ -11,7 +11,8 @@ All figures are from the simulator.
 | Storage processors, disks | Frames are 3% of the writes and 58% of the bytes, so the byte rate reached the capacity for seconds. The latency was then 0.4 to 0.5 s. A client with several frames at once exceeded its window, which follows its past rate. A frame waited for one round trip, and was sent with too little time, or never | A short backlog is sent beyond the limit while it can still finish |
 | Metadata processors | The test put 48 logs on 4 partitions at random, which [saturates one leader](../bugs/unbatched-segment-probes.md) for the whole run. No admission rule can accept that load | On that hardware, this test puts its files on the partitions in turn |
 
-The test allows no refusal again.
+The test allows no refusal again. With bursts of twice the limit, 1 of 48 runs still failed: two frames exceeded a small window, one was
+predicted to be late, and that halved the target latency. A burst may therefore also hold two writes of its own size.
 
 Without slow start, a step to four times the load failed the light client in 4 of 16 runs, and with it in 4 too. Closed-loop writers had 1,129 refusals without it, so it stays.
 

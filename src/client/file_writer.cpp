@@ -1,5 +1,6 @@
 #include "client/file_writer.h"
 
+#include "client/data/pause_detector.h"
 #include "common/end_of_file_offset.h"
 #include "common/stripe_geometry.h"
 #include "protocol/file_extent.h"
@@ -98,6 +99,7 @@ void FileWriter::start_timeout(Write& write) const {
   const TimePoint now = runtime_.get_time();
   write.commit_deadline = now + get_commit_timeout(options_.write_timeout);
   write.data_deadline = now + get_shard_timeout(options_.write_timeout, options_.commit_reserve);
+  data_path_.get_pause_detector().monitor_until(write.commit_deadline);
 }
 
 Task<Result<WriteResult>> FileWriter::execute_in_parts(const Write& write, size_t part_length) {
@@ -291,7 +293,8 @@ void FileWriter::record_outcome(Target& target, const Result<T>& result, TimePoi
   if (result) {
     target.reachability.record_response();
   } else if (options_.refuse_unreachable_targets && is_transient_failure(result) &&
-             !has_error(result, ErrorCode::kOverloaded)) {
+             !has_error(result, ErrorCode::kOverloaded) &&
+             !data_path_.get_pause_detector().was_paused_since(start_time)) {
     target.reachability.record_failure(result.error(), start_time, deadline);
   }
 }

@@ -20,7 +20,7 @@ constexpr double kShrinkLatencyRatioStep = 0.1;
 constexpr double kMaxAllowanceExponent = 6;
 // The most that the exponent rises in one round trip.
 constexpr double kMaxExponentIncrement = 2;
-// A burst may fill this multiple of the limit, while the
+// A burst may fill this multiple of the limit plus one write, while the
 // latency is within this multiple of its target.
 constexpr int kMaxBurstFactor = 2;
 
@@ -101,7 +101,7 @@ void WriteWindow::admit_burst(uint64_t limit) {
     Permit& write = waiting_writes_.front();
     const uint64_t other_bytes =
         in_flight_bytes_ + (can_drain_backlog(write) ? 0 : waiting_bytes_ - write.byte_count_);
-    if (other_bytes > std::min(kMaxBurstFactor * limit, max_bytes_) ||
+    if (other_bytes > std::min(kMaxBurstFactor * (limit + write.byte_count_), max_bytes_) ||
         latency_ >
             std::min(kMaxBurstFactor * target_latency_, write.deadline_ - runtime_.get_time()))
       return;

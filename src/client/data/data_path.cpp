@@ -144,6 +144,8 @@ Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {
   return components_->sender.wait_for_transfers(deadline);
 }
 
+PauseDetector& DataPath::get_pause_detector() { return components_->health.get_pause_detector(); }
+
 std::vector<NodeId> DataPath::get_slow_nodes() const {
   return components_->health.get_slow_nodes();
 }

@@ -11,6 +11,8 @@
 
 namespace quorumfs {
 
+class PauseDetector;
+
 enum class WriteMode {
   // Succeeds at 12 durable shards; the others are delivered in the background.
   kQuorum,
@@ -62,6 +64,7 @@ class DataPath {
 
   // Returns the nodes that this client considers slow or unreachable, in id order.
   std::vector<NodeId> get_slow_nodes() const;
+  PauseDetector& get_pause_detector();
 
  private:
   struct Components;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/data/data_path_context.h"
+#include "client/data/pause_detector.h"
 #include "common/stripe_geometry.h"
 #include "io/runtime/task_scope.h"
 
@@ -94,6 +95,7 @@ class NodeHealthTable {
   // Adds the slow, unreachable and full nodes to `request`.
   void add_exclusions(PlacementRequest& request) const;
   std::vector<NodeId> get_slow_nodes() const;
+  PauseDetector& get_pause_detector() { return pause_detector_; }
   // Notified when a node's condition or the cluster map changes.
   WaitQueue& get_change_queue() { return changed_; }
 
@@ -110,6 +112,7 @@ class NodeHealthTable {
 
   DataPathContext& context_;
   std::map<NodeId, NodeHealth> nodes_;
+  PauseDetector pause_detector_{context_.runtime};
   WaitQueue changed_;
   WaitQueue probe_requested_;
   prometheus::Counter& slow_mark_counter_;

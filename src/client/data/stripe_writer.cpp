@@ -32,6 +32,7 @@ proto::Extent make_extent(const StripeCopy& copy, uint32_t stripe_length) {
 // A node that still answers earlier shards, or is not much later than its peers or its own previous
 // shard, is only busy.
 ShardSet StripeWriter::find_silent_members(const StripeTransfer& transfer) const {
+  if (health_.get_pause_detector().was_paused_since(transfer.start_time)) return {};
   const Duration timeout =
       std::max(kMinUnreachableTimeout,
                kSilenceLatencyFactor * transfer.median_latency.value_or(transfer.max_latency));

@@ -14,6 +14,9 @@ constexpr Duration kCheckTimeout = 1s;
 constexpr Duration kDirectCheckInterval = 500ms;
 // If no route answers, this machine's own link may be congested.
 constexpr Duration kUnansweredCheckInterval = 3s;
+// The interval is also this multiple of the last check's duration. Otherwise the probes of all
+// clients would keep a busy leader overloaded.
+constexpr int kIntervalFactor = 20;
 // With four failed voters, one of five answers.
 constexpr size_t kMaxProbeCount = kVoterCount / 2 + 1;
 
@@ -50,7 +53,8 @@ void LeaderRoute::restore_direct_route() {
 }
 
 Task<void> LeaderRoute::run_check(Peer leader, uint64_t term) {
-  const Deadline deadline = runtime_.get_time() + kCheckTimeout;
+  const TimePoint start_time = runtime_.get_time();
+  const Deadline deadline = start_time + kCheckTimeout;
   std::vector<NodeId> probed_ids;
   const auto get_rank = [&](const Peer& member) -> std::optional<int> {
     if (std::ranges::count(probed_ids, member.node_id) > 0) return std::nullopt;
@@ -67,8 +71,10 @@ Task<void> LeaderRoute::run_check(Peer leader, uint64_t term) {
     if (co_await has_response.wait(runtime_.get_time() + kProbeInterval)) break;
   }
   Duration interval = kUnansweredCheckInterval;
-  if (co_await has_response.wait(deadline))
-    interval = relay_ ? kProbeInterval : kDirectCheckInterval;
+  if (co_await has_response.wait(deadline)) {
+    interval = std::clamp(kIntervalFactor * (runtime_.get_time() - start_time),
+                          relay_ ? kProbeInterval : kDirectCheckInterval, kUnansweredCheckInterval);
+  }
   next_check_time_ = runtime_.get_time() + interval;
 }
 

@@ -51,6 +51,35 @@ TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
   EXPECT_EQ(cluster.sum_metric("raft_proposals_total"), proposal_count + 1);
 }
 
+using ClientPauseTest = ClientFixture;
+
+// The pauses start while a write waits for its last shards or for its commit.
+TEST_F(ClientPauseTest, TimeoutDuringAPauseRefusesNoLaterWrite) {
+  for (int i = 0; i < cluster.get_node_count(); ++i) {
+    cluster.get_host(i).get_disk().set_injected_delay(i < kMetadataNodeCount || i % 5 < 2 ? 100ms
+                                                                                          : 0ms);
+  }
+  SimulatedHost& host = simulator.get_host("first");
+  for (const Duration pause_offset : {20ms, 150ms}) {
+    for (const Duration pause_duration : {1200ms, 2000ms, 4000ms}) {
+      SCOPED_TRACE(
+          fmt::format("pause of {} ms after {} ms", pause_duration / 1ms, pause_offset / 1ms));
+      simulator.run_for(3s);
+      ASSERT_TRUE(is_ok(append_text(*first, "a")));
+      std::optional<Result<WriteResult>> result;
+      TaskScope scope(host);
+      scope.spawn(detail::store_result(
+          first->write_file(file, kAppendOffset, Buffer::copy_from("b")), result));
+      simulator.run_for(pause_offset);
+      host.set_paused(true);
+      simulator.run_for(pause_duration);
+      host.set_paused(false);
+      ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 2s));
+      EXPECT_TRUE(is_ok(append_text(*first, "c")));
+    }
+  }
+}
+
 using OutageRecoveryTest = ClientFixture;
 
 TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
@@ -66,7 +95,9 @@ TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
     refusal_count += !append_text(*first, "c");
     simulator.run_for(1500ms);
   }
-  check_known_issue(refusal_count == 0, "writes are refused just after an outage", refusal_count);
+  EXPECT_TRUE(is_ok(append_text(*first, "d")));
+  check_intermittent_issue(refusal_count == 0, "writes are refused just after an outage",
+                           refusal_count);
 }
 
 }  // namespace

@@ -20,12 +20,6 @@ Task<Result<void>> write_and_count_early_error(Client& client, FileHandle file, 
   co_return result;
 }
 
-void check_window_wait_count(SimulatedHost& host, int max_count) {
-  const double wait_count = host.get_metrics().get_values().at("client_congestion_waits_total");
-  check_known_issue(wait_count <= max_count, "writes wait for the window without an overload",
-                    wait_count);
-}
-
 // A partition that commits about 100 writes per second, and storage nodes without a limit.
 class PartitionOverloadTest : public ClientFixture {
  protected:
@@ -185,7 +179,10 @@ TEST_F(ClientOverloadTest, OneSlowLeaderOfTwoDelaysFewWrites) {
   SimulatedHost& host = simulator.get_host("first");
   OpenLoopLoad load(host, [&] { return write_record(*first, files[++write_count % 2]); });
   EXPECT_EQ(load.run_for(500, 6s).get_error_count(), 0);
-  check_window_wait_count(host, (write_count / 100) - 1);
+  const double wait_count = host.get_metrics().get_values().at("client_congestion_waits_total");
+  EXPECT_LT(wait_count, 0.05 * write_count);
+  check_intermittent_issue(wait_count < 0.01 * write_count,
+                           "writes wait for the window without an overload", wait_count);
 }
 
 TEST_F(ClientOverloadTest, WriteOfManyStripesIsNotMistakenForOverload) {

@@ -146,7 +146,7 @@ Task<std::optional<FileHandle>> LoadedCluster::create_file(Machine& machine, boo
   const Result<FileAttributes> file = co_await machine.client->create_file(
       directory_ids_[directory_index], std::to_string(log_count_ + other_file_count_),
       CreateMode::kExclusive);
-  EXPECT_TRUE(is_ok(file));
+  EXPECT_TRUE(file || allows_failed_creations) << is_ok(file).message();
   co_return file ? std::optional(file->handle) : std::nullopt;
 }
 

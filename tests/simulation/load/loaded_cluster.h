@@ -70,6 +70,7 @@ class LoadedCluster {
   // New files use the directories in turn. With a random choice, the share of one partition can
   // exceed its capacity although the total load is below that of the cluster.
   bool balances_partitions = false;
+  bool allows_failed_creations = false;
 
  private:
   struct Machine {

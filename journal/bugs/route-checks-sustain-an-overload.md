@@ -1,0 +1,22 @@
+# Route checks keep overloaded leaders overloaded
+
+**Symptom.** In a simulation with 480 clients and slow metadata processors, a ramp to twice the capacity ended with 0 to 5 acknowledged writes/s. That was after the load had fallen to half of the capacity. With 160 clients the cluster recovered.
+
+**Cause.** A client whose call is unanswered for 300 ms probes its route to the leader, directly and through up to four followers. It repeated that every 100 to 500 ms,
+and these probes bypass the admission queue. The nodes received 10 to 20 of them per commit, which kept every call late.
+
+**Fix.** The interval between checks is 20 times the duration of the last one, up to 3 s. A check of a healthy leader takes a few milliseconds, so its interval is unchanged.
+A client that uses a relay now returns to the direct route within about 2 s instead of 0.2 s.
+
+Each row is one run of that ramp, with 850 writes/s as the capacity.
+
+| Variant | Writes/s at twice the capacity | 2 to 4 s after the fall | Unknown outcomes |
+|---|---|---|---|
+| Before | 2 | 5 | 82 |
+| No check while the leader's connection has any response | 11 | 4 | 80 |
+| **The longer interval** | 226 | 418 | 0 |
+| The same, up to 10 s | 264 | 448 | 0 |
+
+On top of a longer interval, these gained nothing: probes that are spaced by the last round trip, a longer delay after `overloaded`, fewer generation queries, and the write window's backoff for commits.
+
+**Open.** The goodput in that overload is only a quarter of the capacity. If a leader is also killed, 23 writes are unknown. The probable cause is that all clients connect to its successor at once.
