@@ -38,10 +38,16 @@ bool has_majority(const proto::ClusterMap& map, const proto::GroupRecord& group)
          }) > voter_count / 2;
 }
 
-// Orders equally loaded nodes differently for each group, so that groups share few members.
-uint64_t compute_tie_breaker(NodeId node_id, GroupId group_id) {
+// Orders the nodes differently for each group.
+uint64_t compute_member_rank(NodeId node_id, GroupId group_id) {
   const uint64_t product = (node_id ^ (group_id * 0x9e3779b97f4a7c15)) * 0xbf58476d1ce4e5b9;
   return product ^ (product >> 31);
+}
+
+// Orders equally loaded nodes. Partitions have one order, so that they share sets of members, and
+// with them their batches of messages. The controller has another, so that it spans the sets.
+uint64_t compute_tie_breaker(NodeId node_id, GroupId group_id) {
+  return group_id == kControllerGroupId ? compute_member_rank(node_id, group_id) : node_id;
 }
 
 // Tracks the load of each node as it will be once the planned moves have completed.
@@ -67,6 +73,9 @@ class ReplicaPlanner {
       group.add_member_ids(node_id);
       ++replica_counts_[node_id];
     }
+    // Callers that try the members in order then do not meet the same node first in every group.
+    std::ranges::sort(*group.mutable_member_ids(), {},
+                      [&](NodeId node_id) { return compute_member_rank(node_id, group.group_id()); });
   }
 
   // Restores nine members that can keep their replicas.

@@ -78,6 +78,18 @@ TEST(ReplicaPlacementTest, InitialMapNeedsEnoughDistinctNodesOfEachRole) {
   EXPECT_TRUE(is_error(create_initial_map(1, nodes, 4), ErrorCode::kInvalidArgument));
 }
 
+TEST(ReplicaPlacementTest, PartitionsShareFixedSetsOfNodes) {
+  for (const int rack_count : {0, 3, 9}) {
+    const proto::ClusterMap map = make_test_map(72, 256, rack_count);
+    std::set<std::set<NodeId>> member_sets;
+    for (const proto::GroupRecord& group : map.groups()) {
+      if (group.group_id() == kControllerGroupId) continue;
+      member_sets.emplace(group.member_ids().begin(), group.member_ids().end());
+    }
+    EXPECT_EQ(member_sets.size(), 72 / kVoterCount) << "rack_count=" << rack_count;
+  }
+}
+
 TEST(ReplicaPlacementTest, DownNodeKeepsItsReplicas) {
   proto::ClusterMap map = make_test_map(18);
   get_mutable_node(map, 3).set_state(proto::NODE_STATE_DOWN);
