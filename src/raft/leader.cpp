@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMaxPendingReads = 1024;
 constexpr int kSlowVoterLimit = 3;
 constexpr int kActiveHeartbeatsPerTimeout = 4;
-constexpr uint64_t kMaxEntriesAheadOfSmallBatch = 2;
 constexpr size_t kMaxHeartbeatBatchesInFlight = 16;
 }  // namespace
 
@@ -139,8 +138,8 @@ void Leader::advance() {
 }
 
 TimePoint Leader::get_next_deadline() const {
-  return watched_round_ ? std::min(heartbeat_time_, watched_round_->lazy_send_time)
-                        : heartbeat_time_;
+  return std::min({heartbeat_time_, rounds_.get_due_time(),
+                   watched_round_ ? watched_round_->lazy_send_time : kNoDeadline});
 }
 
 Duration Leader::get_heartbeat_interval() const {
@@ -258,17 +257,13 @@ bool Leader::can_send_entries(const Follower& follower) const {
       (follower.node_id == transfer_target_id_ && follower.needs_message)) {
     return true;
   }
-  const uint64_t sent_index = follower.next_index - 1;
   // A heartbeat is sent anyway. With entries, it saves them the rest of a long round trip.
   if (follower.needs_message && follower.batches_in_flight.size() < kMaxHeartbeatBatchesInFlight &&
       log_.get_bytes_after(std::max(follower.match_index, log_.get_base().index)) <
           context_.options.max_batch_bytes) {
     return true;
   }
-  // Under load, a second small batch would double the packets to save a part of a round trip.
-  return follower.batches_in_flight.size() < context_.options.max_batches_in_flight &&
-         (sent_index - follower.match_index <= kMaxEntriesAheadOfSmallBatch ||
-          log_.get_bytes_after(sent_index) >= context_.options.max_batch_bytes);
+  return follower.batches_in_flight.size() < context_.options.max_batches_in_flight;
 }
 
 bool Leader::is_round_complete(const Round& round) const {
@@ -297,6 +292,8 @@ void Leader::send_messages() {
       !pending_reads_.empty() &&
       (is_lazy_send_due || pending_reads_.front().sequence > read_round_sequence_);
 
+  rounds_.advance_rounds(log_.get_last_index(), context_.state.get_commit_index(),
+                         /*allows_overlap=*/!is_group_slow(), context_.now);
   const size_t old_message_count = context_.outbox.size();
   for (Follower& follower : followers_) {
     const bool has_entries = can_send_entries(follower);
@@ -305,7 +302,9 @@ void Leader::send_messages() {
     // A full batch cannot grow by waiting.
     const bool has_full_batch = has_entries && log_.get_bytes_after(follower.next_index - 1) >=
                                                    context_.options.max_batch_bytes;
-    if (follower.needs_message || follower.is_eager || has_full_batch || includes_lazy_followers ||
+    const bool is_in_round =
+        follower.is_eager && (is_in_read_round || follower.next_index <= rounds_.get_last_index());
+    if (follower.needs_message || is_in_round || has_full_batch || includes_lazy_followers ||
         follower.node_id == transfer_target_id_) {
       send_append(follower, has_entries, is_in_read_round || !has_entries);
     }

@@ -8,6 +8,7 @@
 
 #include "raft/context.h"
 #include "raft/delay_detector.h"
+#include "raft/round_scheduler.h"
 
 namespace quorumfs::raft {
 
@@ -149,6 +150,7 @@ class Leader {
   bool is_active_ = false;
   TimePoint last_command_time_;
   TimePoint heartbeat_time_;
+  RoundScheduler rounds_;
   std::optional<Round> watched_round_;
 
   NodeId transfer_target_id_ = 0;

@@ -230,7 +230,7 @@ TEST(AvailabilityTest, NetworkThatIsSlowForEveryLeaderCausesNoLastingElectionsOr
   }
 }
 
-TEST(AvailabilityTest, BusyLeaderSendsOneBatchPerFollowerAndRoundTrip) {
+TEST(AvailabilityTest, BusyLeaderStartsAtMost400RoundsPerSecondOnASlowNetwork) {
   ReplicatedCluster cluster;
   cluster.simulator.get_network_options().latency = 2ms;
   const NodeId leader_id = cluster.find_leader();
@@ -242,8 +242,9 @@ TEST(AvailabilityTest, BusyLeaderSendsOneBatchPerFollowerAndRoundTrip) {
     tasks.spawn(propose(replica, "a", Priority::kForeground, cluster.get_deadline(), results));
     cluster.simulator.run_for(250us);
   }
-  // 250 round trips to each of eight followers.
-  EXPECT_LT(cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count, 8 * 250);
+  // At most 400 rounds to each of eight followers.
+  EXPECT_LT(cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count,
+            8 * 400);
   cluster.simulator.run_for(100ms);
   EXPECT_EQ(std::ranges::count_if(results, &Result<std::string>::has_value), 4000);
 }
