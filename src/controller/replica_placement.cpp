@@ -74,8 +74,9 @@ class ReplicaPlanner {
       ++replica_counts_[node_id];
     }
     // Callers that try the members in order then do not meet the same node first in every group.
-    std::ranges::sort(*group.mutable_member_ids(), {},
-                      [&](NodeId node_id) { return compute_member_rank(node_id, group.group_id()); });
+    std::ranges::sort(*group.mutable_member_ids(), {}, [&](NodeId node_id) {
+      return compute_member_rank(node_id, group.group_id());
+    });
   }
 
   // Restores nine members that can keep their replicas.

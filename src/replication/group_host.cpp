@@ -10,8 +10,6 @@
 namespace quorumfs {
 namespace {
 constexpr Duration kHousekeepingInterval = 1s;
-// After this time, the strand repeats a read that hangs, and the replica counts as stalled.
-constexpr Duration kMaxPrefetchWait = 100ms;
 constexpr Duration kHandOverPollInterval = 5ms;
 }  // namespace
 
@@ -383,9 +381,10 @@ bool GroupHost::has_frequent_cache_misses(Replica& replica) {
   return static_cast<RaftReplica&>(replica).has_frequent_cache_misses();
 }
 
-Task<void> GroupHost::prefetch_records(Replica& replica, StorePrefetcher::Function function) {
+Task<void> GroupHost::prefetch_records(Replica& replica, Deadline deadline,
+                                       StorePrefetcher::Function function) {
   const auto finished = static_cast<RaftReplica&>(replica).start_prefetch(std::move(function));
-  if (finished) co_await finished->wait(replica.get_runtime().get_time() + kMaxPrefetchWait);
+  if (finished) co_await state_->environment.prefetcher.wait_for_prefetch(*finished, deadline);
 }
 
 Result<void> GroupHost::check_not_stalled(Replica& replica) {

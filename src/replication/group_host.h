@@ -67,9 +67,10 @@ class GroupHost {
                           Machine::Prefetch::prefetch_request(request, reader);
                         }) {
             if (has_frequent_cache_misses(*route.replica)) {
-              co_await prefetch_records(*route.replica, [request](const PrefetchReader& reader) {
-                Machine::Prefetch::prefetch_request(request, reader);
-              });
+              co_await prefetch_records(*route.replica, context.deadline,
+                                        [request](const PrefetchReader& reader) {
+                                          Machine::Prefetch::prefetch_request(request, reader);
+                                        });
             }
           }
           QFS_CO_RETURN_IF_ERROR(check_not_stalled(*route.replica));
@@ -151,8 +152,8 @@ class GroupHost {
   // Also replaces `context.principal` if a node has forwarded the request.
   Task<Result<Route>> route_request(RequestContext& context, Routing routing);
   static bool has_frequent_cache_misses(Replica& replica);
-  static Task<void> prefetch_records(Replica& replica,
-                                     std::function<void(const PrefetchReader&)> function);
+  Task<void> prefetch_records(Replica& replica, Deadline deadline,
+                              std::function<void(const PrefetchReader&)> function);
   // Errors: kUnavailable.
   static Result<void> check_not_stalled(Replica& replica);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);

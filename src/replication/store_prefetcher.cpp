@@ -4,11 +4,12 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kMissWindow = 100ms;
-constexpr uint64_t kHighMissCount = 20;
+constexpr uint64_t kHighMissCount = 8;
 constexpr Duration kHighRatePeriod = 1s;
 // Leaves some of the disk's threads for urgent reads to the strands.
 constexpr uint64_t kMaxConcurrentReadCount = 12;
-constexpr size_t kMaxQueuedPrefetchCount = 4096;
+constexpr size_t kMaxQueuedPrefetchCount = 1024;
+constexpr Duration kProgressTimeout = 100ms;
 
 }  // namespace
 
@@ -22,7 +23,8 @@ void CacheMissRate::record_misses(uint64_t miss_count, TimePoint now) {
 }
 
 StorePrefetcher::StorePrefetcher(Runtime& runtime, ReplicaStorage& storage)
-    : storage_(storage),
+    : runtime_(runtime),
+      storage_(storage),
       prefetch_counter_(runtime.get_metrics().get_counter(
           "raft_prefetches_total", "Requests and commands whose records were read in advance")),
       read_slots_(kMaxConcurrentReadCount),
@@ -46,7 +48,16 @@ Task<void> StorePrefetcher::run_prefetch(std::string prefix, Function function,
   const auto slot = co_await read_slots_.acquire();
   const PrefetchReader reader(storage_.get_store(), prefix);
   co_await storage_.get_disk().run_urgent_read([&] { function(reader); });
+  ++finished_count_;
   finished->set();
+}
+
+Task<void> StorePrefetcher::wait_for_prefetch(Event& finished, Deadline deadline) {
+  while (!finished.is_set() && runtime_.get_time() < deadline) {
+    const uint64_t old_finished_count = finished_count_;
+    co_await finished.wait(std::min(deadline, runtime_.get_time() + kProgressTimeout));
+    if (finished_count_ == old_finished_count) co_return;
+  }
 }
 
 }  // namespace quorumfs

@@ -243,8 +243,7 @@ TEST(AvailabilityTest, BusyLeaderStartsAtMost400RoundsPerSecondOnASlowNetwork) {
     cluster.simulator.run_for(250us);
   }
   // At most 400 rounds to each of eight followers.
-  EXPECT_LT(cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count,
-            8 * 400);
+  EXPECT_LT(cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count, 8 * 400);
   cluster.simulator.run_for(100ms);
   EXPECT_EQ(std::ranges::count_if(results, &Result<std::string>::has_value), 4000);
 }
