@@ -15,7 +15,7 @@ Task<std::map<NodeId, Response>> survey_storage_nodes(RpcClient& rpc_client,
                                                       const ClusterView& view,
                                                       Method<Request, Response> method,
                                                       Request request = {}) {
-  const std::shared_ptr<const proto::ClusterMap> map = view.get_map();
+  const auto map = std::shared_ptr(view.get_map());
   std::map<NodeId, Response> responses;
   co_await run_concurrently(map->nodes_size(), [&](int index) -> Task<void> {
     const proto::NodeRecord& node = map->nodes(index);

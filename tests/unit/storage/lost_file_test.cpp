@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/storage_methods.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
 
@@ -14,6 +15,11 @@ class LostFileTest : public testing::Test, public StorageCluster {
     get_value(start_node());
     get_value(write(kTenBlocks));
     wait_for_checkpoint();
+  }
+
+  proto::SurveyDamageResponse survey_damage() {
+    return get_value(
+        run(rpc_client.call(get_client().peer, kSurveyDamage, {}, get_client().get_deadline())));
   }
 
   const std::string path_ = get_fragment_path(kKey);
@@ -41,6 +47,25 @@ TEST_F(LostFileTest, DeletedFileIsReportedWithoutAnyRequest) {
   get_value(get_disk().remove_file(path_));
   wait_for_checkpoint();
   EXPECT_THAT(damaged_segments, testing::ElementsAre(kKey.segment_id));
+}
+
+TEST_F(LostFileTest, SurveyListsEachDamagedSegmentOrHasANewIncarnation) {
+  const uint64_t incarnation = survey_damage().incarnation();
+  const auto damage_segment = [&](uint32_t counter) {
+    const FragmentKey key{make_segment_id(1, 2, counter), 0};
+    get_value(write({0, 100}, key));
+    proto::ReadFragmentRequest request;
+    request.set_segment_id(key.segment_id);
+    *request.mutable_ranges() = RangeSet({0, 100}).to_proto();
+    get_value(
+        run(rpc_client.call(get_client().peer, kDropBlocks, request, get_client().get_deadline())));
+  };
+  for (uint32_t counter = 0; counter < 256; ++counter) damage_segment(counter);
+  EXPECT_EQ(survey_damage().damaged_segment_ids_size(), 256);
+  EXPECT_EQ(survey_damage().incarnation(), incarnation);
+  damage_segment(256);
+  EXPECT_EQ(survey_damage().damaged_segment_ids_size(), 0);
+  EXPECT_NE(survey_damage().incarnation(), incarnation);
 }
 
 TEST_F(LostFileTest, DirectWriteDoesNotHideADeletion) {
