@@ -63,6 +63,10 @@ class MetadataSession {
   NodeId find_connected_leader(PartitionId partition_id, const RpcClient& rpc_client) const;
   // See GroupClient::monitor_leader().
   void monitor_leader(PartitionId partition_id) { group_client_.monitor_leader(partition_id); }
+  [[nodiscard]] std::shared_ptr<void> subscribe_to_leader_changes(
+      std::function<void(GroupId)> handler) {
+    return group_client_.subscribe_to_leader_changes(std::move(handler));
+  }
 
   uint64_t get_client_id() const { return client_id_; }
 

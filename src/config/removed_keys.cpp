@@ -16,6 +16,8 @@ constexpr std::pair<std::string_view, std::string_view> kUpgradeSteps[] = {
      "`quorumfs buffering on` needs no option"},
     {"client.use_file_read_leases",
      "removed in 0.6.0, which leases only directories; delete the key"},
+    {"replication.active_election_timeout_ms",
+     "replaced by replication.takeover_timeout_ms in 0.6.0; delete the key"},
     {"client.metadata_retry_budget", kAlwaysOn},
     {"client.use_coalesced_reads", kAlwaysOn},
     {"client.use_write_admission", kAlwaysOn},

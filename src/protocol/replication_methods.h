@@ -12,13 +12,20 @@ namespace quorumfs {
 inline constexpr Method<proto::GetReplicaStatusesRequest, proto::GetReplicaStatusesResponse>
     kGetReplicaStatuses{300, "get_replica_statuses", Access::kClient};
 // The request's payload is a RoutingHeader. The response's is the replica's Leadership, once that
-// is later than the request's term or kLeaderWaitDuration has passed. It is empty without a leader.
+// is later than the request's term, or kLeaderWaitMargin before the request's deadline. It is empty
+// without a leader.
 inline constexpr Method<proto::ReplicaTerm, proto::Empty> kWaitForLeader{308, "wait_for_leader",
                                                                          Access::kClient};
+inline constexpr Duration kLeaderWaitMargin = 1s;
+// For a search, and for a client that only monitors the leader.
 inline constexpr Duration kLeaderWaitDuration = 10s;
+inline constexpr Duration kMaxLeaderWaitDuration = 60s;
 // The probe of LeaderRoute. It does not queue, so that a busy leader does not seem unreachable.
 inline constexpr GroupMethod<proto::Empty, proto::LeaderTime> kGetLeaderTime{
     {314, "get_leader_time", Access::kClient, Queueing::kNone}, Routing::kLeaderEvenIfSuspended};
+// See LeaderRoute::start_comparison(). The leader hands over once many clients report a slow route.
+inline constexpr GroupMethod<proto::RouteComparison, proto::Empty> kCompareRoutes{
+    {316, "compare_routes", Access::kClient, Queueing::kNone}, Routing::kLeaderEvenIfSuspended};
 
 // Addressed to a group through GroupClient. The added node must be in the group's
 // GroupRecord::member_ids before the first call, and the removed node must stay there until the

@@ -59,6 +59,19 @@ void Consensus::handle_message(NodeId sender_id, const Message& message) {
     case proto::RAFT_RECOVERY_POLL_RESPONSE:
       if (recovery_poll_) recovery_poll_->handle_response(sender_id, message);
       return;
+    case proto::RAFT_PING:
+      context_.add_message(sender_id, proto::RAFT_PING_RESPONSE).set_sequence(message.sequence());
+      return;
+    case proto::RAFT_TAKEOVER:
+      if (is_current) handle_takeover(sender_id, message);
+      return;
+    case proto::RAFT_PING_RESPONSE:
+    case proto::RAFT_TAKEOVER_RESPONSE:
+      if (is_current) leader_monitor_.handle_response(sender_id, message);
+      return;
+    case proto::RAFT_NOMINATION:
+      if (is_current) handle_nomination();
+      return;
     default:
       return;
   }
@@ -78,6 +91,7 @@ void Consensus::become_follower() {
   }
   role_ = Role::kFollower;
   leader_id_ = 0;
+  leader_monitor_.stop_monitoring();
   needs_snapshot_ = false;
 }
 
@@ -108,6 +122,7 @@ void Consensus::advance() {
   if (conflict_index_ != 0) return;
   if (!leader_) {
     if (context_.now >= election_time_) handle_election_timeout();
+    advance_takeover();
     advance_recovery();
     advance_campaign();
   }
@@ -120,7 +135,8 @@ void Consensus::advance() {
 }
 
 void Consensus::advance_leader() {
-  if (leader_->is_slow()) demote_until(context_.now + context_.options.demotion_period);
+  leader_->set_saturated(is_saturated_);
+  if (leader_->has_slow_disk()) demote_until(context_.now + context_.options.demotion_period);
   if (is_demoted() && !leader_->is_transferring()) {
     const std::vector<NodeId> target_ids = leader_->get_transfer_targets();
     if (!target_ids.empty()) leader_->start_transfer(target_ids.front());
@@ -176,7 +192,8 @@ TimePoint Consensus::get_next_deadline() const {
   if (conflict_index_ != 0) return kNoDeadline;
   if (leader_) return leader_->get_next_deadline();
   const TimePoint deadline =
-      role_ == Role::kCandidate ? std::min(election_time_, vote_retry_time_) : election_time_;
+      std::min(election_time_,
+               role_ == Role::kCandidate ? vote_retry_time_ : leader_monitor_.get_next_deadline());
   return recovery_poll_ ? std::min(deadline, recovery_poll_->get_next_deadline()) : deadline;
 }
 

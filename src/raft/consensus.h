@@ -6,6 +6,7 @@
 
 #include "raft/context.h"
 #include "raft/leader.h"
+#include "raft/leader_monitor.h"
 #include "raft/recovery_poll.h"
 
 namespace quorumfs::raft {
@@ -34,11 +35,12 @@ class Consensus {
   void set_time(TimePoint now) { context_.now = now; }
   // Tells the leader that this node has more input than it can handle.
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  bool is_saturated() const { return is_saturated_; }
   // While paused, a follower responds without reporting further entries, so the leader sends few.
   void set_acknowledgements_paused(bool is_paused) { are_acknowledgements_paused_ = is_paused; }
   void handle_message(NodeId sender_id, const Message& message);
   // Reports that the connection to get_leader_id() has closed. Until the leader's next message, the
-  // election timeout is then `active_election_timeout`, also in an idle, slow or saturated group.
+  // election timeout is then Options::get_disconnection_timeout(), also in a saturated group.
   void handle_leader_disconnection();
   // Reports that the oldest outstanding result of take_write() is durable.
   void complete_write() { context_.state.complete_write(); }
@@ -99,6 +101,8 @@ class Consensus {
     bool needs_response = false;
     // Cleared by handle_leader_disconnection().
     std::optional<TimePoint> last_append_time;
+    // Until then appends are ignored, so that the log cannot pass that of a takeover's candidate.
+    TimePoint freeze_end_time;
   };
 
   // consensus.cpp
@@ -139,6 +143,14 @@ class Consensus {
   void handle_recovery_poll(NodeId sender_id, const Message& request);
   void advance_recovery();
 
+  // takeover.cpp
+  bool can_take_over() const { return can_campaign() && !is_demoted() && !is_saturated_; }
+  bool is_log_frozen() const { return context_.now < follower_.freeze_end_time; }
+  void freeze_log();
+  void handle_takeover(NodeId sender_id, const Message& request);
+  void handle_nomination();
+  void advance_takeover();
+
   Context context_;
   std::mt19937_64 random_engine_;
   const uint64_t incarnation_;
@@ -146,6 +158,7 @@ class Consensus {
   NodeId leader_id_ = 0;
   std::optional<Leader> leader_;
   FollowerState follower_;
+  LeaderMonitor leader_monitor_{context_};
   uint64_t conflict_index_ = 0;
   bool needs_snapshot_ = false;
   bool is_saturated_ = false;

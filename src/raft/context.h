@@ -50,6 +50,9 @@ struct Context {
   }
 };
 
+inline uint64_t encode_time(TimePoint time) { return time.time_since_epoch() / 1us; }
+inline TimePoint decode_time(uint64_t time_us) { return TimePoint(time_us * 1us); }
+
 inline LogPosition get_log_position(const Message& message) {
   return {message.log_term(), message.log_index()};
 }

@@ -9,17 +9,15 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
     add_append_response(sender_id, 0, 0).set_is_rejected(true);
     return;
   }
-  if (leader_) return;
+  if (leader_ || is_log_frozen()) return;
   if (leader_id_ != sender_id) read_retry_time_ = {};
   role_ = Role::kFollower;
   leader_id_ = sender_id;
   campaign_count_ = vote_count_ = 0;
   recovery_poll_.reset();
-  Timeouts& timeouts = context_.timeouts;
-  timeouts.set_typical_round_trip(request.typical_round_trip_us() * 1us);
-  const Duration timeout = request.is_active() && timeouts.get_active_election_timeout() > 0s
-                               ? timeouts.get_active_election_timeout()
-                               : timeouts.get_election_timeout();
+  context_.timeouts.set_typical_round_trip(request.typical_round_trip_us() * 1us);
+  leader_monitor_.handle_append(sender_id, request);
+  const Duration timeout = context_.options.election_timeout;
   reset_election_timer(timeout);
   // Shorter than the timeout, because followers last heard from the leader at different times.
   leader_expiry_time_ = context_.now + timeout * 2 / 3;
@@ -56,7 +54,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
 
 void Consensus::handle_leader_disconnection() {
   // Not scaled to the round trip, because a leader that is only slow keeps its connections.
-  const Duration timeout = context_.options.active_election_timeout;
+  const Duration timeout = context_.options.get_disconnection_timeout();
   const auto start_time = std::exchange(follower_.last_append_time, std::nullopt);
   if (!start_time || timeout == 0s) return;
   leader_expiry_time_ = std::min(leader_expiry_time_, *start_time + timeout * 2 / 3);
@@ -129,6 +127,7 @@ Message& Consensus::add_append_response(NodeId leader_id, uint64_t sequence, uin
   response.set_incarnation(incarnation_);
   response.set_is_recovering(is_recovering_);
   response.set_is_demoted(is_demoted());
+  response.set_follower_time_us(encode_time(context_.now));
   response.set_is_saturated(is_saturated_);
   return response;
 }

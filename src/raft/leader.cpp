@@ -6,8 +6,10 @@
 namespace quorumfs::raft {
 namespace {
 constexpr size_t kMaxPendingReads = 1024;
-constexpr int kSlowVoterLimit = 3;
-constexpr int kActiveHeartbeatsPerTimeout = 4;
+// A group is active for this long after a proposal.
+constexpr Duration kActivityDuration = 200ms;
+// A follower is slow if its response time exceeds twice the median by this much.
+constexpr Duration kResponseTimeMargin = 3ms;
 constexpr size_t kMaxHeartbeatBatchesInFlight = 16;
 }  // namespace
 
@@ -23,11 +25,7 @@ uint64_t Leader::append_entry(EntryKind kind, Buffer data) {
 
 uint64_t Leader::append_command(Buffer command) {
   QFS_CHECK(!is_transferring());
-  last_command_time_ = context_.now;
-  if (!is_active_ && context_.options.active_election_timeout > 0s && !is_group_slow()) {
-    is_active_ = true;
-    schedule_heartbeat();
-  }
+  activity_end_time_ = context_.now + kActivityDuration;
   return append_entry(EntryKind::kCommand, std::move(command));
 }
 
@@ -49,12 +47,12 @@ bool Leader::change_membership(NodeId node_id, MemberRole role) {
 
 bool Leader::start_transfer(NodeId target_id) {
   // After an abandoned transfer, entries are accepted for a while.
-  if (context_.now < transfer_deadline_ + context_.timeouts.get_election_timeout() ||
+  if (context_.now < transfer_deadline_ + context_.options.election_timeout ||
       std::ranges::count(get_transfer_targets(), target_id) == 0) {
     return false;
   }
   transfer_target_id_ = target_id;
-  transfer_deadline_ = context_.now + context_.timeouts.get_election_timeout();
+  transfer_deadline_ = context_.now + context_.options.election_timeout;
   find_follower(target_id)->needs_message = true;
   return true;
 }
@@ -99,9 +97,11 @@ void Leader::handle_append_response(NodeId sender_id, const Message& response) {
   follower->is_demoted = response.is_demoted();
   follower->is_saturated = response.is_saturated();
   follower->silent_time = 0s;
+  follower->clock_offset = decode_time(response.follower_time_us()) - context_.now;
+  follower->response_timer.record_response(response.sequence(), response.log_index(), context_.now);
   follower->acknowledged_sequence = std::max(follower->acknowledged_sequence, response.sequence());
-  if (const std::optional<Duration> round_trip = network_delay_.report_progress(
-          response.sequence(), context_.now, context_.timeouts.get_slow_leader_threshold())) {
+  if (const std::optional<Duration> round_trip =
+          round_trip_sampler_.report_progress(response.sequence(), context_.now, Duration::max())) {
     context_.timeouts.record_round_trip(*round_trip, context_.now);
   }
   if (follower->is_recovering && follower->recovery_index == 0 && !is_transferring()) {
@@ -142,33 +142,18 @@ TimePoint Leader::get_next_deadline() const {
                    watched_round_ ? watched_round_->lazy_send_time : kNoDeadline});
 }
 
-Duration Leader::get_heartbeat_interval() const {
-  const Options& options = context_.options;
-  if (!is_active_) return options.heartbeat_interval;
-  // A multiple of the unscaled interval, so that the heartbeats of all groups stay aligned.
-  const Duration interval = options.active_election_timeout / kActiveHeartbeatsPerTimeout;
-  const auto scale =
-      context_.timeouts.get_active_election_timeout() / options.active_election_timeout;
-  return std::min(options.heartbeat_interval, interval * scale);
-}
-
 // Aligned to the clock, so that the heartbeats of a node's groups share messages.
 void Leader::schedule_heartbeat() {
-  const Duration interval = get_heartbeat_interval();
+  const Duration interval = context_.options.heartbeat_interval;
   heartbeat_time_ = context_.now - context_.now.time_since_epoch() % interval + interval;
 }
 
 void Leader::handle_heartbeat_timer() {
-  const Timeouts& timeouts = context_.timeouts;
-  const Duration interval = get_heartbeat_interval();
-  const bool was_active = is_active_;
-  is_active_ &= context_.now - last_command_time_ < timeouts.get_active_election_timeout() &&
-                !is_group_slow();
+  const Duration interval = context_.options.heartbeat_interval;
   const NodeId pending_voter_id = context_.get_pending_voter_id();
   int responsive_count = context_.node_id != pending_voter_id ? 1 : 0;
   for (Follower& follower : followers_) {
-    follower.needs_message |=
-        was_active != is_active_ || context_.now - follower.last_send_time >= interval / 2;
+    follower.needs_message |= context_.now - follower.last_send_time >= interval / 2;
     follower.silent_time += interval;
     follower.lagging_time += interval;
     if (follower.match_index >= follower.expected_index) {
@@ -176,9 +161,11 @@ void Leader::handle_heartbeat_timer() {
       follower.lagging_time = 0s;
     }
     responsive_count += follower.is_in_quorums() && follower.node_id != pending_voter_id &&
-                        follower.silent_time <= timeouts.get_election_timeout();
+                        follower.silent_time <= context_.options.election_timeout;
   }
   has_quorum_ = responsive_count >= get_quorum_size(log_.get_membership());
+  peak_round_trip_ = compute_voter_median(&ResponseTimer::get_peak_time);
+  select_eager_followers();
   schedule_heartbeat();
 }
 
@@ -203,7 +190,7 @@ void Leader::advance_commit_index() {
   if (quorum_index >= first_index_) state.advance_commit_index(quorum_index);
 
   replicated_index_ = catch_up_index_ = state.get_commit_index();
-  const Duration election_timeout = context_.timeouts.get_election_timeout();
+  const Duration election_timeout = context_.options.election_timeout;
   for (Follower& follower : followers_) {
     replicated_index_ = std::min(replicated_index_, follower.match_index);
     if (follower.silent_time <=
@@ -239,14 +226,35 @@ void Leader::confirm_reads() {
   }
 }
 
-// An eager follower that falls behind a lazy one trades roles with it.
+// A successor keeps its rank while it is fast, or while no other follower is.
+void Leader::select_successors() {
+  const Duration max_response_time = get_max_response_time();
+  for (uint32_t rank = 1; rank <= kSuccessorCount; ++rank) {
+    const auto current = std::ranges::find(followers_, rank, &Follower::successor_rank);
+    if (current != followers_.end() && is_fast_candidate(*current, max_response_time)) continue;
+    const auto replacement = std::ranges::find_if(followers_, [&](const Follower& follower) {
+      return follower.successor_rank == 0 && is_fast_candidate(follower, max_response_time);
+    });
+    if (replacement == followers_.end()) return;
+    if (current != followers_.end()) {
+      current->successor_rank = 0;
+      current->needs_message = true;
+    }
+    replacement->successor_rank = rank;
+    replacement->needs_message = true;
+  }
+}
+
+// An eager follower that falls behind a lazy one trades roles with it. A successor stays eager.
 void Leader::select_eager_followers() {
+  select_successors();
   std::ranges::sort(followers_, std::greater(), [](const Follower& follower) {
     return std::tuple(follower.is_in_quorums(), follower.match_index,
                       follower.acknowledged_sequence, follower.is_eager, follower.node_id);
   });
   int remaining_count = get_quorum_size(log_.get_membership());
-  for (Follower& follower : followers_) follower.is_eager = remaining_count-- > 0;
+  for (Follower& follower : followers_)
+    follower.is_eager = remaining_count-- > 0 || follower.successor_rank != 0;
 }
 
 bool Leader::can_send_entries(const Follower& follower) const {
@@ -313,7 +321,7 @@ void Leader::send_messages() {
   if (const int sent_count = context_.outbox.size() - old_message_count; sent_count > 0) {
     ++sequence_;
     // Fewer messages might all go to failed followers.
-    if (sent_count >= quorum_size) network_delay_.start_sample(sequence_, context_.now);
+    if (sent_count >= quorum_size) round_trip_sampler_.start_sample(sequence_, context_.now);
     if (starts_read_round) read_round_sequence_ = sequence_;
   }
   const Round round{log_.get_last_index(), read_round_sequence_, get_lazy_send_time()};
@@ -330,8 +338,15 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_replicated_index(replicated_index_);
   message.set_catch_up_index(catch_up_index_);
   message.set_needs_response(needs_response);
-  message.set_is_active(is_active_);
+  message.set_is_active(context_.now < activity_end_time_);
+  message.set_successor_rank(follower.successor_rank);
+  // The load that saturates this replica would follow the leadership.
+  message.set_slow_voter_count(count_slow_voters() + (is_saturated_ ? kSlowVoterLimit - 1 : 0));
+  if (follower.clock_offset) {
+    message.set_follower_time_us(encode_time(context_.now + *follower.clock_offset));
+  }
   message.set_typical_round_trip_us(context_.timeouts.get_typical_round_trip() / 1us);
+  message.set_peak_round_trip_us(peak_round_trip_ / 1us);
   message.set_offers_snapshot(previous_index >= follower.next_index);
   if (message.offers_snapshot()) {
     message.set_term_start_index(first_index_);
@@ -351,29 +366,50 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   }
   message.set_transfers_leadership(follower.node_id == transfer_target_id_ &&
                                    follower.next_index > log_.get_last_index());
+  follower.response_timer.record_append(
+      message.sequence(), includes_entries ? follower.next_index - 1 : 0, context_.now);
   follower.needs_message = false;
   follower.last_send_time = context_.now;
 }
 
 bool Leader::is_healthy(const Follower& follower) const {
-  const Duration timeout = context_.timeouts.get_election_timeout();
+  const Duration timeout = context_.options.election_timeout;
   return !follower.is_recovering && follower.match_index >= first_index_ &&
          follower.silent_time <= timeout && follower.lagging_time <= timeout;
 }
 
-bool Leader::is_group_slow() const {
+uint32_t Leader::count_slow_voters() const {
   return std::ranges::count_if(followers_, [&](const Follower& follower) {
-           return (follower.is_demoted || follower.is_saturated) && is_healthy(follower);
-         }) >= kSlowVoterLimit;
+    return (follower.is_demoted || follower.is_saturated) && is_healthy(follower);
+  });
 }
 
-bool Leader::is_slow() const {
+Duration Leader::compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const {
+  absl::InlinedVector<Duration, 16> response_times{0s};
+  for (const Follower& follower : followers_) {
+    if (!follower.is_voter) continue;
+    response_times.push_back((follower.response_timer.*get_time)(context_.now));
+  }
+  const auto median = response_times.begin() + response_times.size() / 2;
+  std::ranges::nth_element(response_times, median);
+  return *median;
+}
+
+Duration Leader::get_max_response_time() const {
+  return 2 * compute_voter_median(&ResponseTimer::get_response_time) + kResponseTimeMargin;
+}
+
+bool Leader::is_fast_candidate(const Follower& follower, Duration max_response_time) const {
+  return follower.is_voter && !follower.is_demoted && !follower.is_saturated &&
+         is_healthy(follower) &&
+         follower.response_timer.get_response_time(context_.now) <= max_response_time;
+}
+
+bool Leader::has_slow_disk() const {
   const Duration threshold = context_.timeouts.get_slow_leader_threshold();
   // With two voters, every quorum of a successor would contain this one.
   return threshold > 0s && log_.get_membership().voter_ids_size() > 2 &&
-         (network_delay_.is_slow(context_.now, threshold) ||
-          disk_delay_.is_slow(context_.now, threshold)) &&
-         !is_group_slow();
+         disk_delay_.is_slow(context_.now, threshold) && !is_group_slow();
 }
 
 Duration Leader::get_silent_time(NodeId node_id) const {
@@ -395,7 +431,7 @@ std::vector<NodeId> Leader::get_confirmed_members(uint64_t index, uint64_t seque
   for (const Follower& follower : followers_) {
     if (!follower.is_recovering && follower.match_index >= index &&
         follower.acknowledged_sequence >= sequence &&
-        follower.silent_time <= context_.timeouts.get_election_timeout()) {
+        follower.silent_time <= context_.options.election_timeout) {
       node_ids.push_back(follower.node_id);
     }
   }
@@ -409,12 +445,23 @@ std::vector<NodeId> Leader::get_transfer_targets() const {
       candidates.push_back(&follower);
     }
   }
-  std::ranges::sort(candidates, std::greater(), [](const Follower* follower) {
-    return std::tuple(follower->match_index, follower->acknowledged_sequence, follower->node_id);
+  const Duration max_response_time = get_max_response_time();
+  std::ranges::sort(candidates, std::greater(), [&](const Follower* follower) {
+    return std::tuple(is_fast_candidate(*follower, max_response_time), follower->match_index,
+                      follower->acknowledged_sequence, follower->node_id);
   });
   std::vector<NodeId> node_ids;
   node_ids.reserve(candidates.size());
   for (const Follower* follower : candidates) node_ids.push_back(follower->node_id);
+  return node_ids;
+}
+
+std::vector<NodeId> Leader::get_fast_transfer_targets() const {
+  const Duration max_response_time = get_max_response_time();
+  std::vector<NodeId> node_ids;
+  for (const Follower& follower : followers_) {
+    if (is_fast_candidate(follower, max_response_time)) node_ids.push_back(follower.node_id);
+  }
   return node_ids;
 }
 

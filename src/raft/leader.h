@@ -8,6 +8,7 @@
 
 #include "raft/context.h"
 #include "raft/delay_detector.h"
+#include "raft/response_timer.h"
 #include "raft/round_scheduler.h"
 
 namespace quorumfs::raft {
@@ -36,6 +37,7 @@ class Leader {
   // Returns false unless `target_id` is in get_transfer_targets() and no transfer is recent.
   bool start_transfer(NodeId target_id);
 
+  void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
   void handle_append_response(NodeId sender_id, const Message& response);
   // `requester_id` may be the leader itself; see get_confirmed_read().
   void add_read(NodeId requester_id, uint64_t read_id);
@@ -52,10 +54,10 @@ class Leader {
   bool is_transferring() const { return transfer_target_id_ != 0; }
   // False once a quorum has been silent for an election timeout.
   bool has_quorum() const { return has_quorum_; }
-  // True if this replica's network or disk is slow and another one is likely to do better.
-  bool is_slow() const;
+  // True if this replica's disk is slow and another one is likely to do better.
+  bool has_slow_disk() const;
   // True if so many voters are demoted or saturated that another leader would be no faster.
-  bool is_group_slow() const;
+  bool is_group_slow() const { return count_slow_voters() >= kSlowVoterLimit; }
   // Returns the voters, this one included, that respond and keep up.
   std::vector<NodeId> get_healthy_voters() const;
   // Returns for how long the member has not answered this leader, or 0 for any other node.
@@ -67,6 +69,8 @@ class Leader {
   std::vector<NodeId> get_confirmed_members(uint64_t index, uint64_t sequence) const;
   // Returns the healthy voters that are willing to lead, best first.
   std::vector<NodeId> get_transfer_targets() const;
+  // Returns those of them that are not saturated, and respond about as fast as most followers.
+  std::vector<NodeId> get_fast_transfer_targets() const;
 
  private:
   struct Follower {
@@ -74,6 +78,8 @@ class Leader {
     bool is_voter = false;
     // Gets entries and read rounds without delay.
     bool is_eager = true;
+    // From 1 for the successors, which are always eager.
+    uint32_t successor_rank = 0;
     bool is_demoted = false;
     bool is_saturated = false;
     bool is_recovering = false;
@@ -94,6 +100,9 @@ class Leader {
     // The commit index when `lagging_time` was last reset.
     uint64_t expected_index = 0;
     TimePoint last_send_time;
+    // Its clock at the last response, less this replica's at the arrival.
+    std::optional<Duration> clock_offset;
+    ResponseTimer response_timer;
     // Counted in heartbeat intervals, so that a pause of the leader does not add to them.
     Duration silent_time{0};
     Duration lagging_time{0};
@@ -117,12 +126,18 @@ class Leader {
   void update_followers();
   Follower* find_follower(NodeId node_id);
   bool is_healthy(const Follower& follower) const;
+  // Returns the healthy followers that are demoted or saturated.
+  uint32_t count_slow_voters() const;
+  Duration compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const;
+  // Returns the response time above which a follower is slow compared with the others.
+  Duration get_max_response_time() const;
+  bool is_fast_candidate(const Follower& follower, Duration max_response_time) const;
   // Returns the highest value that a quorum has reached, given the leader's own.
   uint64_t get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const;
-  Duration get_heartbeat_interval() const;
   void schedule_heartbeat();
 
   void handle_heartbeat_timer();
+  void select_successors();
   void select_eager_followers();
   void advance_commit_index();
   void confirm_reads();
@@ -147,15 +162,16 @@ class Leader {
   uint64_t read_round_sequence_ = 0;
   ConfirmedRead confirmed_read_;
 
-  bool is_active_ = false;
-  TimePoint last_command_time_;
+  bool is_saturated_ = false;
+  TimePoint activity_end_time_;
+  Duration peak_round_trip_{0};
   TimePoint heartbeat_time_;
   RoundScheduler rounds_;
   std::optional<Round> watched_round_;
 
   NodeId transfer_target_id_ = 0;
   TimePoint transfer_deadline_ = TimePoint::min();
-  DelayDetector network_delay_;
+  DelayDetector round_trip_sampler_;
   DelayDetector disk_delay_;
 };
 

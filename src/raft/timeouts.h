@@ -9,7 +9,7 @@ namespace quorumfs::raft {
 
 // The configured timeouts, scaled to the group's typical round trip, so that a network or machines
 // that are slow for every leader cause no elections. The leader measures the round trip and sends
-// it to its followers, so a new leader is compared with its predecessors.
+// it to its followers.
 class Timeouts {
  public:
   explicit Timeouts(const Options& options) : options_(options) {}
@@ -17,7 +17,6 @@ class Timeouts {
   Duration get_typical_round_trip() const { return typical_round_trip_; }
   void set_typical_round_trip(Duration round_trip) { typical_round_trip_ = round_trip; }
 
-  // A sample has too little weight to hide a slow leader before it is replaced.
   void record_round_trip(Duration round_trip, TimePoint now) {
     const Duration interval = std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
     const Duration sample = std::min(round_trip, scale_duration(kMaxSample));
@@ -25,12 +24,9 @@ class Timeouts {
         (sample - typical_round_trip_) * (interval / 1us) / (kAveragingPeriod / 1us);
   }
 
-  Duration get_active_election_timeout() const {
-    return std::min(scale_duration(options_.active_election_timeout),
-                    kMaxElectionScale * options_.active_election_timeout);
-  }
-  Duration get_election_timeout() const {
-    return std::max(options_.election_timeout, get_active_election_timeout());
+  // How long a voter ignores its leader's appends after a takeover request.
+  Duration get_freeze_duration() const {
+    return options_.takeover_timeout + 4 * typical_round_trip_;
   }
   Duration get_slow_leader_threshold() const {
     return scale_duration(options_.slow_leader_threshold);
@@ -40,8 +36,6 @@ class Timeouts {
   // The configured values apply up to this round trip.
   static constexpr Duration kBaseRoundTrip = 5ms;
   static constexpr int kMaxScale = 8;
-  // A longer election timeout would push failover past the commit reserve of a write.
-  static constexpr int kMaxElectionScale = 4;
   static constexpr Duration kAveragingPeriod = 4s;
   static constexpr Duration kMaxSample = 50ms;
   static constexpr Duration kMaxSampleInterval = 200ms;

@@ -1,6 +1,7 @@
 #include "replication/group_host.h"
 
 #include "protocol/replication_methods.h"
+#include "replication/leader_balancer.h"
 #include "replication/listener_probe.h"
 #include "replication/replica_set.h"
 #include "replication/replication_check.h"
@@ -25,6 +26,7 @@ class GroupHost::State {
                     storage, batcher,    slow_journals,
                     node_id, options,    std::move(state_machine_factory)},
         replicas(environment),
+        balancer(environment, replicas),
         listener_probe(rpc_client, rpc_server, cluster_view, node_id),
         snapshot_server(runtime, storage),
         tasks(runtime) {}
@@ -41,6 +43,7 @@ class GroupHost::State {
   MessageBatcher batcher;
   ReplicaEnvironment environment;
   ReplicaSet replicas;
+  LeaderBalancer balancer;
   ListenerProbe listener_probe;
   SnapshotServer snapshot_server;
   TaskScope tasks;
@@ -50,13 +53,8 @@ class GroupHost::State {
   Task<Result<Envelope<proto::Empty>>> wait_for_later_leader(proto::ReplicaTerm known_term,
                                                              RequestContext context);
   void send_batches_to_leaders();
-  void balance_leaders();
-  bool is_in_maintenance(NodeId node_id) const;
-  void transfer_leaders_out_of_rack();
   void update_gauges();
 
-  // The number of groups that each peer leads, as it last reported.
-  absl::flat_hash_map<NodeId, uint32_t> leader_counts_;
   std::shared_ptr<void> batch_subscription_;
 };
 
@@ -109,7 +107,7 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
 
 void GroupHost::State::deliver_batch(const proto::RaftBatch& batch) {
   if (environment.cluster_view.find_node(batch.sender_id()) != nullptr) {
-    leader_counts_[batch.sender_id()] = batch.leader_count();
+    balancer.record_peer_load(batch);
     slow_journals.record_report(batch.sender_id(),
                                 {batch.remaining_sync_ms() * 1ms, batch.sync_duration_ms() * 1ms},
                                 environment.runtime.get_time());
@@ -123,9 +121,10 @@ Task<Result<Envelope<proto::Empty>>> GroupHost::State::wait_for_later_leader(
     proto::ReplicaTerm known_term, RequestContext context) {
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header, decode_routing_header(context.payload));
   QFS_CO_ASSIGN_OR_RETURN(const auto replica, replicas.get_replica(header.group_id));
+  const Deadline deadline = std::min(context.deadline - kLeaderWaitMargin,
+                                     environment.runtime.get_time() + kMaxLeaderWaitDuration);
   const std::optional<Leadership> leadership =
-      co_await replica->wait_for_later_leader({known_term.lineage(), known_term.term()},
-                                              environment.runtime.get_time() + kLeaderWaitDuration);
+      co_await replica->wait_for_later_leader({known_term.lineage(), known_term.term()}, deadline);
   co_return Envelope<proto::Empty>{{}, leadership ? encode_leadership(*leadership) : Buffer()};
 }
 
@@ -144,8 +143,7 @@ Task<void> GroupHost::State::run_housekeeping() {
     co_await runtime.sleep_for(runtime.add_jitter(kHousekeepingInterval));
     snapshot_server.drop_expired_snapshots();
     slow_journals.erase_expired_reports(runtime.get_time());
-    if (is_in_maintenance(environment.node_id)) transfer_leaders_out_of_rack();
-    if (environment.options.is_leader_balancing_enabled) balance_leaders();
+    balancer.balance_leaders();
   }
 }
 
@@ -170,46 +168,6 @@ void GroupHost::State::send_batches_to_leaders() {
   for (const auto& [group_id, replica] : replicas.get_replicas()) {
     const NodeId leader_id = replica->get_leader_id();
     if (leader_id != 0 && leader_id != environment.node_id) batcher.schedule_batch(leader_id);
-  }
-}
-
-bool GroupHost::State::is_in_maintenance(NodeId node_id) const {
-  const proto::NodeRecord* node = environment.cluster_view.find_node(node_id);
-  return node != nullptr && node->is_in_maintenance();
-}
-
-void GroupHost::State::transfer_leaders_out_of_rack() {
-  for (const auto& [group_id, replica] : replicas.get_replicas()) {
-    if (!replica->is_leader()) continue;
-    for (const NodeId node_id : replica->get_consensus().get_leader()->get_transfer_targets()) {
-      if (is_in_maintenance(node_id)) continue;
-      replica->update_consensus().get_leader()->start_transfer(node_id);
-      break;
-    }
-  }
-}
-
-// Moves one leadership to the peer that leads the fewest groups, if that is at least two fewer.
-void GroupHost::State::balance_leaders() {
-  if (batcher.get_leader_count() < 2) return;
-  uint32_t lowest_count = batcher.get_leader_count() - 1;
-  RaftReplica* moved_replica = nullptr;
-  NodeId target_id = 0;
-  for (const auto& [group_id, replica] : replicas.get_replicas()) {
-    const raft::Leader* leader = replica->get_consensus().get_leader();
-    if (leader == nullptr || !replica->is_leader() || leader->is_group_slow()) continue;
-    for (const NodeId node_id : leader->get_transfer_targets()) {
-      const auto count = leader_counts_.find(node_id);
-      if (count == leader_counts_.end() || count->second >= lowest_count ||
-          is_in_maintenance(node_id))
-        continue;
-      lowest_count = count->second;
-      moved_replica = replica.get();
-      target_id = node_id;
-    }
-  }
-  if (moved_replica != nullptr) {
-    moved_replica->update_consensus().get_leader()->start_transfer(target_id);
   }
 }
 
@@ -249,6 +207,13 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
         proto::LeaderTime response;
         response.set_time_ns(runtime.get_time().time_since_epoch() / 1ns);
         co_return response;
+      });
+  register_handler<StateMachine>(
+      kCompareRoutes,
+      [this](Replica&, StateMachine&, auto report, RequestContext) -> Task<Result<proto::Empty>> {
+        if (report.is_direct_route_slow())
+          state_->balancer.handle_slow_route_report(report.reporter_id());
+        co_return proto::Empty();
       });
   register_handler<StateMachine>(
       kReplaceVoter, [this](Replica& replica, StateMachine&, auto request, RequestContext context) {
@@ -334,6 +299,9 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(RequestContext& context,
   if (header.is_forwarded && context.principal.access == Access::kNode) {
     context.principal = header.principal;
   }
+  // Probes of routes and administration are no load.
+  if (replica->is_leader() && routing != Routing::kLeaderEvenIfSuspended)
+    state_->balancer.record_request(header.group_id, context.connection_id);
   Route route{replica, header.term};
   if (routing == Routing::kAnyReplica) co_return route;
   const NodeId node_id = state_->environment.node_id;

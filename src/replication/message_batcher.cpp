@@ -54,6 +54,7 @@ void MessageBatcher::send_batch(NodeId destination, PendingBatch& pending) {
   if (!peer) return cluster_view_.request_refresh();
   pending.batch.set_sender_id(node_id_);
   pending.batch.set_leader_count(leader_count_);
+  pending.batch.set_leader_load(leader_load_);
   const RoundPrediction sync = sync_estimator_.predict_round(rpc_client_.get_runtime().get_time());
   pending.batch.set_sync_duration_ms(sync.round_duration / 1ms);
   pending.batch.set_remaining_sync_ms(

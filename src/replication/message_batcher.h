@@ -31,6 +31,9 @@ class MessageBatcher {
   // The number of groups that this node leads. Every batch reports it.
   uint32_t get_leader_count() const { return leader_count_; }
   void adjust_leader_count(int difference) { leader_count_ += difference; }
+  // The same for the requests per second to those groups.
+  uint32_t get_leader_load() const { return leader_load_; }
+  void set_leader_load(uint32_t load) { leader_load_ = load; }
   // Sends a batch to `destination` even if there is no message for it.
   void schedule_batch(NodeId destination);
 
@@ -49,6 +52,7 @@ class MessageBatcher {
   const NodeId node_id_;
   const CommitTimeEstimator& sync_estimator_;
   uint32_t leader_count_ = 0;
+  uint32_t leader_load_ = 0;
   absl::btree_map<NodeId, PendingBatch> pending_batches_;
   absl::flat_hash_map<NodeId, uint64_t> inbound_connection_ids_;
   prometheus::Counter& batch_counter_;

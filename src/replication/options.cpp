@@ -22,10 +22,8 @@ Result<void> validate_replication_options(const ReplicationOptions& options) {
   const uint64_t election_ms = options.election_timeout / 1ms;
   QFS_RETURN_IF_ERROR(check_range("heartbeat_interval_ms", heartbeat_ms, 1, 10'000));
   QFS_RETURN_IF_ERROR(check_range("election_timeout_ms", election_ms, 3 * heartbeat_ms, 60'000));
-  if (options.active_election_timeout != 0s) {
-    QFS_RETURN_IF_ERROR(check_range("active_election_timeout_ms",
-                                    options.active_election_timeout / 1ms, 4, election_ms));
-  }
+  QFS_RETURN_IF_ERROR(
+      check_range("takeover_timeout_ms", options.takeover_timeout / 1ms, 0, election_ms));
   QFS_RETURN_IF_ERROR(
       check_range("lazy_follower_delay_ms", options.lazy_follower_delay / 1ms, 0, heartbeat_ms));
   QFS_RETURN_IF_ERROR(check_range("max_batches_in_flight", options.max_batches_in_flight, 1, 64));

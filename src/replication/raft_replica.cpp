@@ -15,7 +15,9 @@ constexpr Duration kSaturationPeriod = 2s;
 raft::Options get_raft_options(const ReplicationOptions& options, GroupId group_id) {
   raft::Options result = options;
   // No write waits for the controller, so a stable leader is worth more than a fast failover.
-  if (group_id == kControllerGroupId) result.active_election_timeout = 0s;
+  if (group_id == kControllerGroupId && result.takeover_timeout > 0s) {
+    result.takeover_timeout = result.election_timeout;
+  }
   return result;
 }
 
@@ -154,7 +156,7 @@ void RaftReplica::advance() {
   }
   TimePoint deadline = consensus_.get_next_deadline();
   // The next heartbeat normally precedes this check.
-  if (const Duration interval = environment_.options.active_election_timeout;
+  if (const Duration interval = environment_.options.get_disconnection_timeout();
       has_leader_connection && interval > 0s) {
     deadline = std::min(deadline, runtime_.get_time() + interval);
   }

@@ -30,6 +30,10 @@ SessionSet::SessionSet(RpcClient& rpc_client, const ClusterView& cluster_view,
       metadata_(metadata),
       subscription_(rpc_client.subscribe_to_notifications(
           kNotifySession, std::bind_front(&SessionSet::handle_notification, this))),
+      leader_subscription_(metadata.subscribe_to_leader_changes([this](GroupId group_id) {
+        const auto session = sessions_.find(group_id);
+        if (session != sessions_.end()) session->second.has_work.notify_all();
+      })),
       tasks_(runtime_) {}
 
 void SessionSet::set_watch_handler(WatchHandler* handler) {

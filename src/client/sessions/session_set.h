@@ -109,6 +109,7 @@ class SessionSet {
   bool is_stopping_ = false;
   WaitQueue update_finished_;
   std::shared_ptr<void> subscription_;
+  std::shared_ptr<void> leader_subscription_;
   TaskScope tasks_;
 };
 

@@ -79,6 +79,7 @@ void AdmissionQueue::run_time_slice() {
   for (; now < end_time; now = runtime_.get_time()) {
     WorkItem* item = pop_item();
     if (item == nullptr) return slice_callback_.cancel();
+    ++turn_count_;
     runtime_.run_work_item(*item);
   }
   deficit_ = std::min(now - end_time, kMaxDeficit);

@@ -32,6 +32,8 @@ class AdmissionQueue {
   TurnAwaiter wait_for_turn(FlowKey flow, Deadline deadline);
   // Returns when work had last been waiting without a break for kLongBacklog.
   TimePoint get_last_long_backlog_time() const { return last_long_backlog_time_; }
+  // Counts the items that have run in a turn.
+  uint64_t get_turn_count() const { return turn_count_; }
 
   static constexpr Duration kLongBacklog = 50ms;
 
@@ -61,6 +63,7 @@ class AdmissionQueue {
   std::map<uint64_t, WorkClass> classes_;
   // Of the item that ran last.
   uint64_t virtual_time_ = 0;
+  uint64_t turn_count_ = 0;
   // The time by which earlier slices were exceeded. It shortens the following ones.
   Duration deficit_{0};
   TimePoint backlog_start_time_ = kNoDeadline;

@@ -36,7 +36,7 @@ Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTra
       reporter_(reporter),
       rewrite_limiter_(context.runtime, context.options.compaction_bytes_per_second),
       marker_(context, epochs, monitor, sweeper),
-      compactor_(context, epochs, monitor, marker_, sweeper),
+      compactor_(context, monitor, marker_, sweeper),
       rewrite_tasks_(context.runtime),
       tasks_(context.runtime) {
   tasks_.spawn(sweep_periodically());

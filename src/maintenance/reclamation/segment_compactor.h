@@ -16,9 +16,9 @@ class SegmentCompactor {
     kAllSegments,
   };
 
-  SegmentCompactor(const LeaderContext& context, const EpochTracker& epochs,
-                   const SegmentMonitor& monitor, SegmentMarker& marker, FragmentSweeper& sweeper)
-      : context_(context), epochs_(epochs), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
+  SegmentCompactor(const LeaderContext& context, const SegmentMonitor& monitor,
+                   SegmentMarker& marker, FragmentSweeper& sweeper)
+      : context_(context), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
 
   // Makes one pass over the candidates that are closed and were opened before `end_epoch`. The
   // error of a partition is returned after the segments that do not need it.
@@ -47,7 +47,6 @@ class SegmentCompactor {
                                       ExtentRewriter& rewriter, PartitionErrors& errors);
 
   const LeaderContext& context_;
-  const EpochTracker& epochs_;
   const SegmentMonitor& monitor_;
   SegmentMarker& marker_;
   FragmentSweeper& sweeper_;

@@ -50,7 +50,15 @@ Failure make_group_call_error(const GroupCall& call, bool may_have_effect,
 }
 
 struct GroupClient::State {
+  void notify_leader_change(GroupId group_id) {
+    // A handler may add or end subscriptions.
+    for (const auto& subscription : std::vector(subscriptions)) {
+      if (const auto handler = subscription.lock()) (*handler)(group_id);
+    }
+  }
+
   GroupCallContext context;
+  std::vector<std::weak_ptr<std::function<void(GroupId)>>> subscriptions;
   std::map<GroupId, LeaderLocator> locators;
 };
 
@@ -60,9 +68,17 @@ GroupClient::GroupClient(RpcClient& rpc_client, ClusterView& cluster_view,
 
 GroupClient::~GroupClient() = default;
 
-NodeId GroupClient::get_presumed_leader(GroupId group_id) const {
+Leadership GroupClient::get_leadership(GroupId group_id) const {
   const auto found = state_->locators.find(group_id);
-  return found == state_->locators.end() ? 0 : found->second.get_leadership().leader_id;
+  return found == state_->locators.end() ? Leadership() : found->second.get_leadership();
+}
+
+std::shared_ptr<void> GroupClient::subscribe_to_leader_changes(
+    std::function<void(GroupId)> handler) {
+  std::erase_if(state_->subscriptions, [](const auto& entry) { return entry.expired(); });
+  const auto subscription = std::make_shared<std::function<void(GroupId)>>(std::move(handler));
+  state_->subscriptions.push_back(subscription);
+  return subscription;
 }
 
 void GroupClient::monitor_leader(GroupId group_id) {
@@ -79,7 +95,9 @@ Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& at
     return return_delayed_refusal(state_->context.runtime, supported.error(), deadline);
   }
   LeaderLocator& locator =
-      state_->locators.try_emplace(group_id, rpc_client_, state_->context.selector, group_id)
+      state_->locators
+          .try_emplace(group_id, rpc_client_, state_->context.selector, group_id,
+                       [this, group_id] { state_->notify_leader_change(group_id); })
           .first->second;
   const GroupCall call{state_->context, locator, attempt, deadline, options};
   return routing == Routing::kLeader || routing == Routing::kLeaderEvenIfSuspended

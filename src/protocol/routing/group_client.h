@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_view.h"
 #include "protocol/group_method.h"
+#include "protocol/routing/routing_header.h"
 #include "rpc/rpc_client.h"
 
 namespace quorumfs {
@@ -90,8 +91,13 @@ class GroupClient {
 
   RpcClient& get_rpc_client() const { return rpc_client_; }
 
-  // Returns 0 if no response has named the leader yet.
-  NodeId get_presumed_leader(GroupId group_id) const;
+  // `leader_id` is 0 if no response has named the leader yet, or that node no longer leads.
+  Leadership get_leadership(GroupId group_id) const;
+  NodeId get_presumed_leader(GroupId group_id) const { return get_leadership(group_id).leader_id; }
+  // Calls `handler` whenever get_leadership() of a group has changed, until the result is
+  // destroyed.
+  [[nodiscard]] std::shared_ptr<void> subscribe_to_leader_changes(
+      std::function<void(GroupId)> handler);
   // While it is called repeatedly, get_presumed_leader() follows elections without any other call,
   // also if the former leader closes no connection. It has no effect before the group's first call.
   void monitor_leader(GroupId group_id);

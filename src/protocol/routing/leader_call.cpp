@@ -107,13 +107,23 @@ class LeaderCall {
     subscription_.changed.notify_all();
   }
 
-  void check_route() {
+  std::optional<Peer> find_leader_to_probe() const {
     // No write needs the controller, and a late heartbeat must not add load to a congested node.
-    if (call_.locator.get_group_id() == kControllerGroupId) return;
-    const Leadership& leadership = call_.locator.get_leadership();
-    if (const auto leader = call_.context.cluster_view.find_peer(leadership.leader_id)) {
-      route_.start_check(*leader, leadership.term);
-    }
+    if (call_.locator.get_group_id() == kControllerGroupId) return std::nullopt;
+    return call_.context.cluster_view.find_peer(call_.locator.get_leadership().leader_id);
+  }
+
+  void check_route() {
+    if (const std::optional<Peer> leader = find_leader_to_probe())
+      route_.start_check(*leader, call_.locator.get_leadership().term);
+  }
+
+  void compare_routes() {
+    if (!may_have_effect_ || call_.options.is_long_running ||
+        std::exchange(has_compared_routes_, true))
+      return;
+    if (const std::optional<Peer> leader = find_leader_to_probe())
+      route_.start_comparison(*leader, call_.locator.get_leadership().term, silence_timeout_);
   }
 
   // Also returns at `end_time`, and once there is a response or another route. Searches from
@@ -123,10 +133,12 @@ class LeaderCall {
            !call_.locator.get_leadership().is_later_than(leadership_)) {
       const TimePoint now = runtime_.get_time();
       if (now >= std::min(end_time, get_end_time())) co_return;
-      if (now >= search_time)
+      if (now >= search_time) {
         search_time =
             std::max(call_.locator.continue_search(),
                      is_leader_known() ? now + silence_timeout_ / kSearchTimeDivisor : now);
+        compare_routes();
+      }
       if (now >= route_check_time_) {
         route_check_time_ = now + LeaderRoute::kProbeInterval;
         check_route();
@@ -154,6 +166,7 @@ class LeaderCall {
   NodeId relay_id_ = 0;
   std::optional<Result<Buffer>> response_;
   bool has_sent_attempt_ = false;
+  bool has_compared_routes_ = false;
   // True if an attempt was sent and has not been refused.
   bool may_have_effect_ = false;
 };

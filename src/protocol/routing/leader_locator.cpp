@@ -5,17 +5,20 @@
 namespace quorumfs {
 namespace {
 
-constexpr Duration kQueryTimeout = kLeaderWaitDuration + 1s;
+// One member may be slow together with the leader.
+constexpr size_t kMinSearchQueryCount = 2;
 // Limits the rate of monitor_leader()'s queries while the members refuse them.
 constexpr Duration kMinMonitoringInterval = 1s;
 
 }  // namespace
 
-LeaderLocator::LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, GroupId group_id)
+LeaderLocator::LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, GroupId group_id,
+                             std::function<void()> handle_leader_change)
     : rpc_client_(rpc_client),
       runtime_(rpc_client.get_runtime()),
       selector_(selector),
       group_id_(group_id),
+      handle_leader_change_(std::move(handle_leader_change)),
       routing_header_(encode_routing_header({group_id})),
       route_(rpc_client, selector, group_id, [this] { notify_subscribers(); }),
       queries_(runtime_) {}
@@ -29,6 +32,7 @@ void LeaderLocator::record_leadership(const Leadership& leadership) {
   next_monitoring_time_ = {};
   route_.restore_direct_route();
   notify_subscribers();
+  handle_leader_change_();
 }
 
 void LeaderLocator::notify_subscribers() {
@@ -36,7 +40,9 @@ void LeaderLocator::notify_subscribers() {
 }
 
 void LeaderLocator::record_leadership_ended(const Leadership& leadership) {
-  if (leadership == leadership_) leadership_.leader_id = 0;
+  if (leadership != leadership_) return;
+  leadership_.leader_id = 0;
+  handle_leader_change_();
 }
 
 TimePoint LeaderLocator::continue_search() {
@@ -45,6 +51,9 @@ TimePoint LeaderLocator::continue_search() {
     // With four failed voters, one of five answers.
     if (leadership_.leader_id == 0 || queried_ids_.size() <= kVoterCount / 2)
       start_query(/*may_ask_suspected_member=*/true);
+    // Before the first call, nothing suggests that a member is slow.
+    for (size_t i = queried_ids_.size(); i < kMinSearchQueryCount && leadership_.term != 0; ++i)
+      start_query(/*may_ask_suspected_member=*/false);
   }
   return next_query_time_;
 }
@@ -63,7 +72,7 @@ void LeaderLocator::monitor_leader() {
         });
     if (!follower) return;
     queried_ids_.push_back(follower->node_id);
-    queries_.spawn(run_query(std::move(*follower)));
+    queries_.spawn(run_query(std::move(*follower), kMaxLeaderWaitDuration));
   }
 }
 
@@ -77,17 +86,18 @@ void LeaderLocator::start_query(bool may_ask_suspected_member) {
       });
   if (!member || (!may_ask_suspected_member && selector_.is_suspected(member->node_id))) return;
   queried_ids_.push_back(member->node_id);
-  queries_.spawn(run_query(std::move(*member)));
+  queries_.spawn(run_query(std::move(*member), kLeaderWaitDuration));
 }
 
-Task<void> LeaderLocator::run_query(Peer peer) {
+Task<void> LeaderLocator::run_query(Peer peer, Duration wait_duration) {
   const Leadership known_leadership = leadership_;
   const TimePoint start_time = runtime_.get_time();
   proto::ReplicaTerm known_term;
   known_term.set_lineage(leadership_.lineage);
   known_term.set_term(leadership_.term);
-  const auto response = co_await rpc_client_.call_with_payload(
-      peer, kWaitForLeader, known_term, routing_header_, runtime_.get_time() + kQueryTimeout);
+  const auto response =
+      co_await rpc_client_.call_with_payload(peer, kWaitForLeader, known_term, routing_header_,
+                                             start_time + wait_duration + kLeaderWaitMargin);
   std::erase(queried_ids_, peer.node_id);
   const Leadership reported = decode_leadership(response ? response->payload : Buffer());
   if (reported.leader_id != 0 && reported != known_leadership) {

@@ -23,7 +23,9 @@ class LeaderLocator {
   // A member that has failed silently delays the search by this long.
   static constexpr Duration kQueryInterval = 100ms;
 
-  LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, GroupId group_id);
+  // `handle_leader_change` is called whenever get_leadership() has changed.
+  LeaderLocator(RpcClient& rpc_client, ReplicaSelector& selector, GroupId group_id,
+                std::function<void()> handle_leader_change);
 
   GroupId get_group_id() const { return group_id_; }
   // `leader_id` is 0 while no leader is known.
@@ -42,7 +44,7 @@ class LeaderLocator {
   void record_leadership(const Leadership& leadership);
   // For a node that no longer leads the term of `leadership`.
   void record_leadership_ended(const Leadership& leadership);
-  // Asks one more member for a later leader, at most once per kQueryInterval. Returns the time from
+  // Asks two members for a later leader, and one more per kQueryInterval. Returns the time from
   // which it will ask the next.
   TimePoint continue_search();
   // Keeps queries for a later leader outstanding at enough followers that one of them answers.
@@ -51,12 +53,13 @@ class LeaderLocator {
  private:
   void notify_subscribers();
   void start_query(bool may_ask_suspected_member);
-  Task<void> run_query(Peer peer);
+  Task<void> run_query(Peer peer, Duration wait_duration);
 
   RpcClient& rpc_client_;
   Runtime& runtime_;
   ReplicaSelector& selector_;
   const GroupId group_id_;
+  const std::function<void()> handle_leader_change_;
   Leadership leadership_;
   Buffer routing_header_;
   std::shared_ptr<void> leader_connection_;

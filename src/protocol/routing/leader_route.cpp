@@ -1,6 +1,7 @@
 #include "protocol/routing/leader_route.h"
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 #include "protocol/replication_methods.h"
@@ -17,6 +18,10 @@ constexpr Duration kUnansweredCheckInterval = 3s;
 // The interval is also this multiple of the last check's duration. Otherwise the probes of all
 // clients would keep a busy leader overloaded.
 constexpr int kIntervalFactor = 20;
+// In silence timeouts, so that comparisons become rare in an overload.
+constexpr int kComparisonIntervalFactor = 20;
+// The direct route is slow if its response arrives this much later than the relayed one.
+constexpr Duration kComparisonMargin = 3ms;
 // With four failed voters, one of five answers.
 constexpr size_t kMaxProbeCount = kVoterCount / 2 + 1;
 
@@ -42,7 +47,46 @@ void LeaderRoute::start_check(const Peer& leader, uint64_t term) {
   check_.spawn(run_check(leader, term));
 }
 
+void LeaderRoute::start_comparison(const Peer& leader, uint64_t term, Duration silence_timeout) {
+  if (runtime_.get_time() <
+          std::max(next_comparison_time_, direct_response_time_ + silence_timeout) ||
+      !rpc_client_.is_connected(leader, Lane::kLatency)) {
+    return;
+  }
+  next_comparison_time_ = runtime_.get_time() + kComparisonIntervalFactor * silence_timeout;
+  const std::optional<Peer> member =
+      selector_.select_member(group_id_, [&](const Peer& peer) -> std::optional<int> {
+        if (peer.node_id == leader.node_id) return std::nullopt;
+        return !rpc_client_.is_connected(peer, Lane::kLatency);
+      });
+  if (member) check_.spawn(run_comparison(leader, *member, term));
+}
+
+// A pause of the leader or of this client, or a slow network, delays both probes.
+Task<void> LeaderRoute::run_comparison(Peer leader, Peer member, uint64_t term) {
+  proto::RouteComparison request;
+  std::set<NodeId> answered_ids;
+  const auto send_request = [&](Peer peer) -> Task<void> {
+    const RoutingHeader header{
+        .group_id = group_id_, .term = term, .is_relayed = peer.node_id != leader.node_id};
+    if (co_await rpc_client_.call_with_payload(peer, kCompareRoutes, request,
+                                               encode_routing_header(header),
+                                               runtime_.get_time() + kCheckTimeout)) {
+      answered_ids.insert(peer.node_id);
+    }
+  };
+  TaskScope direct_probe(runtime_);
+  direct_probe.spawn(send_request(leader));
+  co_await send_request(member);
+  co_await runtime_.sleep_for(kComparisonMargin);
+  if (answered_ids != std::set{member.node_id}) co_return;
+  request.set_reporter_id(selector_.get_selector_id());
+  request.set_is_direct_route_slow(true);
+  co_await send_request(member);
+}
+
 void LeaderRoute::record_direct_response() {
+  direct_response_time_ = runtime_.get_time();
   next_check_time_ = std::max(next_check_time_, runtime_.get_time() + kMinSilence);
 }
 

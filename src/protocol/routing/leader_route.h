@@ -39,6 +39,10 @@ class LeaderRoute {
   // Probes the direct route and then one member after another in the background, and chooses the
   // first route on which `leader` answers. Does nothing during and shortly after another check.
   void start_check(const Peer& leader, uint64_t term);
+  // Probes the direct route and one other at once in the background, and tells `leader` if the
+  // other is faster. Does nothing shortly after another comparison, or if `leader` has
+  // answered within `silence_timeout`.
+  void start_comparison(const Peer& leader, uint64_t term, Duration silence_timeout);
   // The direct route works, so a call that is only slow needs no check.
   void record_direct_response();
   // For a new leader. It is not checked at once, because the handshakes and
@@ -47,6 +51,7 @@ class LeaderRoute {
 
  private:
   Task<void> run_check(Peer leader, uint64_t term);
+  Task<void> run_comparison(Peer leader, Peer member, uint64_t term);
   Task<void> probe_route(Peer peer, RoutingHeader header, Event& has_response);
 
   RpcClient& rpc_client_;
@@ -56,6 +61,8 @@ class LeaderRoute {
   const std::function<void()> handle_change_;
   std::optional<Relay> relay_;
   TimePoint next_check_time_;
+  TimePoint next_comparison_time_;
+  TimePoint direct_response_time_;
   TaskScope check_;
 };
 

@@ -26,6 +26,8 @@ class ReplicaSelector {
   // after several late responses in a row.
   void record_leader_read(NodeId node_id, bool is_late);
   bool is_suspected(NodeId node_id) const;
+  // Random, and different for each client.
+  uint64_t get_selector_id() const { return member_offset_; }
 
  private:
   Runtime& runtime_;

@@ -32,7 +32,7 @@ LONG_TIMEOUT_SETTINGS = {
     "client.operation_timeout_ms": 30_000,
     "experiment.leader_balancing": False, "experiment.replica_balancing": False,
     "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
-    "replication.active_election_timeout_ms": 0,
+    "replication.takeover_timeout_ms": 0,
 }
 # A paused watcher then delays each write for 1.5 s, and a truncation for 20 s.
 SHORT_WRITE_TIMEOUT_SETTINGS = LONG_TIMEOUT_SETTINGS | {"client.write_timeout_ms": 2000}

@@ -63,6 +63,7 @@ class RandomFaultRun {
     if (seed % 3 == 0) options.max_batch_bytes = 1;
     if (seed % 5 == 0) options.lazy_follower_delay = 0s;
     if (seed % 7 < 4) options.demotion_period = 300ms;
+    if (seed % 11 < 4) options.takeover_timeout = 4ms;
     return options;
   }
 

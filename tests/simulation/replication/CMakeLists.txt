@@ -1,1 +1,1 @@
-add_quorumfs_test(replication_simulation quorumfs_replication quorumfs_simulation)
+add_quorumfs_test(replication_simulation quorumfs_replication quorumfs_simulation quorumfs_test_support)

@@ -1,6 +1,7 @@
 // Proposals, reads and leadership, with and without failed nodes.
 #include "replicated_cluster.h"
 #include "support/known_issue.h"
+#include "support/queue_load.h"
 
 namespace quorumfs {
 namespace {
@@ -142,10 +143,15 @@ TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) 
                            "failovers on a slow network exceed the reserve", late_failover_count);
 }
 
-// An idle group has the same election timeout as a saturated one.
+// A saturated group has no takeovers.
 TEST(AvailabilityTest, OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     ReplicatedCluster cluster(seed);
+    std::deque<TaskScope> loads;
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      SimulatedHost& host = cluster.get_host(node_id);
+      loads.emplace_back(host).spawn(occupy_queue(host, host.get_request_queue(), {}, 1ms));
+    }
     cluster.simulator.run_for(2s);
     const NodeId leader_id = cluster.find_leader();
     const bool kills_leader = seed % 2 == 0;

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
+
+#include "common/rate_trend.h"
+#include "raft/context.h"
+#include "raft/decaying_duration.h"
+
+namespace quorumfs::raft {
+
+// Runs on each voter that follows a leader, and decides on a takeover.
+//
+// It sends nothing while *timely* appends arrive, whose round trip is about that of the other
+// voters. Otherwise it pings the leader and, if that stays unanswered, the other voters. The ping
+// is *late* if a quorum answers before the leader does. So neither a slow network nor a slow
+// follower causes late pings. The sequence of a ping is its send time.
+class LeaderMonitor {
+ public:
+  explicit LeaderMonitor(Context& context) : context_(context) {}
+
+  // Call it for each append of the current leader.
+  void handle_append(NodeId leader_id, const Message& request);
+  // For the responses to pings and to takeover requests.
+  void handle_response(NodeId sender_id, const Message& response);
+  // Ends the monitoring until the next append.
+  void stop_monitoring();
+  // Discards the late pings, because another voter is taking over.
+  void cancel_takeover();
+  // False if the leader is timely for this voter, or if this one takes over and has a lower rank.
+  bool may_support_takeover(const Message& request) const;
+  // Returns the voter that is to campaign now, which may be this one, or 0.
+  NodeId advance();
+  TimePoint get_next_deadline() const;
+
+ private:
+  struct PeerState {
+    // The send time of the last ping that it has answered.
+    TimePoint answered_time;
+    // Set once it ignores the leader's appends for the current takeover.
+    std::optional<LogPosition> frozen_position;
+    bool is_willing_to_lead = false;
+  };
+
+  // Returns true if `request` is timely.
+  bool record_round_trip(const Message& request);
+  // By how much the leader's round trip may exceed two of the peers'.
+  Duration get_margin(bool is_loaded) const;
+  Duration get_ping_interval() const;
+  // How long the timely append `request` postpones the next ping.
+  Duration get_silence_limit(const Message& request) const;
+  // How long a ping of the leader is unanswered before the peers are pinged.
+  Duration get_peer_ping_delay() const;
+  // The longest stall for which an election is not worth its time, or which is common on all nodes.
+  Duration get_stall_limit() const;
+  // The value of `late_duration_` that starts a takeover.
+  Duration get_takeover_threshold() const;
+  // True if this voter and the peers that satisfy `predicate` are a quorum.
+  bool has_quorum(absl::FunctionRef<bool(const PeerState&)> predicate) const;
+  void ping_leader();
+  void start_peer_round(proto::RaftMessageType type);
+  void evaluate_pings();
+  // Returns a voter whose log is as long as the frozen logs of a quorum, or 0.
+  NodeId select_candidate() const;
+
+  Context& context_;
+  NodeId leader_id_ = 0;
+  // The position in the order of takeovers, from 1. 0 while the monitoring is stopped.
+  uint32_t rank_ = 0;
+  uint64_t commit_index_ = 0;
+  RateTrend commit_trend_;
+  // Raises the limits while the load, and not the node, probably makes the leader slow.
+  bool is_loaded_ = false;
+  TimePoint timely_append_time_;
+  // From timely appends only, so that a slow leader cannot raise them.
+  DecayingDuration tolerated_stall_;
+  DecayingDuration typical_round_trip_;
+
+  absl::btree_map<NodeId, PeerState> peers_;
+  // The round trip to a quorum without the leader.
+  DecayingDuration peer_round_trip_;
+  TimePoint peer_round_time_;
+  bool is_peer_round_open_ = false;
+
+  // The send times of the leader's pings that are neither answered nor late.
+  std::deque<TimePoint> ping_times_;
+  TimePoint next_ping_time_;
+  // A late ping adds one ping interval, and an answered one subtracts half of one.
+  Duration late_duration_{0};
+  // The last index of the log when `late_duration_` was last 0.
+  uint64_t required_durable_index_ = 0;
+  // Set while the last round of the peers is a takeover request.
+  std::optional<TimePoint> takeover_deadline_;
+};
+
+}  // namespace quorumfs::raft

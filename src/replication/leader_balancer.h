@@ -1,0 +1,63 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "common/rate_trend.h"
+#include "replication/replica_set.h"
+#include "replication/slow_route_detector.h"
+
+namespace quorumfs {
+
+// Hands leaderships of this node over if another node would serve their clients better. It covers
+// what the followers cannot observe, for which raft::LeaderMonitor starts no takeover.
+class LeaderBalancer {
+ public:
+  LeaderBalancer(ReplicaEnvironment& environment, ReplicaSet& replicas);
+
+  // Call it for each request to a group that this node leads, after it has left the queue.
+  void record_request(GroupId group_id, uint64_t connection_id);
+  void record_peer_load(const proto::RaftBatch& batch);
+  // See kCompareRoutes.
+  void handle_slow_route_report(uint64_t reporter_id);
+  // Updates the groups' request rates, and moves at most one leadership. Call it about once per
+  // second.
+  void balance_leaders();
+
+ private:
+  struct GroupLoad {
+    // Since the last calls of update_request_rates() and of relieve_request_queue().
+    uint64_t sample_request_count = 0;
+    uint64_t window_request_count = 0;
+    int sample_count = 0;
+    double requests_per_second = 0;
+  };
+
+  // Returns null unless this node leads the group, and another leader could be faster.
+  RaftReplica* find_movable_replica(GroupId group_id) const;
+  bool is_in_maintenance(NodeId node_id) const;
+  void transfer_leaders_out_of_rack();
+  void update_request_rates();
+  void relieve_request_queue();
+
+  ReplicaEnvironment& environment_;
+  Runtime& runtime_;
+  ReplicaSet& replicas_;
+  // Of the groups that this node leads.
+  absl::btree_map<GroupId, GroupLoad> group_loads_;
+  // The result of compute_cost() for the last report of each peer.
+  absl::flat_hash_map<NodeId, double> peer_costs_;
+  SlowRouteDetector slow_route_detector_;
+  // Of the requests to partitions.
+  RateTrend request_trend_;
+  // The end of the last window with a backlog.
+  TimePoint last_backlog_time_;
+  // From then on, groups that wait for other work move.
+  TimePoint relief_time_ = kNoDeadline;
+  TimePoint sample_start_time_;
+  TimePoint window_start_time_;
+  // AdmissionQueue::get_turn_count() at `window_start_time_`.
+  uint64_t window_start_turn_count_ = 0;
+};
+
+}  // namespace quorumfs

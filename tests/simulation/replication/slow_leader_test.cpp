@@ -1,0 +1,215 @@
+// Which leaders are replaced while they are alive, and which are not.
+#include <ranges>
+
+#include "replicated_cluster.h"
+#include "support/seeds.h"
+#include "support/slow_host_injector.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr int kClientCount = 8;
+
+// One group with a round trip of 2 ms, and clients that write in an open loop.
+class LoadedGroup : public ReplicatedCluster {
+ public:
+  explicit LoadedGroup(uint64_t seed) : ReplicatedCluster(seed) {
+    simulator.get_network_options().latency = 1ms;
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+      injector_.add_node(get_host(node_id), 0s);
+    simulator.run_for(1s);
+  }
+
+  // Each client writes once per 20 ms.
+  void start_load() {
+    for (int i = 0; i < kClientCount; ++i) {
+      ReadingClient& client = clients.emplace_back(*this, fmt::format("writer.{}", i));
+      injector_.add_client(client.host, 0s);
+      TaskScope& tasks = task_scopes_.emplace_back(client.host);
+      tasks.spawn(generate_writes(client, tasks));
+    }
+    // Until then the load counts as rising.
+    simulator.run_for(3s);
+  }
+
+  void slow_down_node(NodeId node_id, std::string_view slowness) {
+    injector_.inject_slowness(get_host(node_id), get_value(parse_slowness(slowness)), kNoDeadline);
+  }
+
+  bool wait_for_other_leader(const std::set<NodeId>& node_ids, Duration timeout) {
+    for (Duration elapsed = 0s; elapsed < timeout; elapsed += 1ms) {
+      simulator.run_for(1ms);
+      if (find_leader() != 0 && !node_ids.contains(find_leader())) return true;
+    }
+    return false;
+  }
+
+  uint64_t count_elections(Duration duration) {
+    const uint64_t old_term = get_status(1).term();
+    simulator.run_for(duration);
+    return get_status(1).term() - old_term;
+  }
+
+  std::deque<ReadingClient> clients;
+
+ private:
+  static Task<void> write_key(ReadingClient& client) {
+    proto::KeyValueRecord record;
+    record.set_key("key");
+    EXPECT_TRUE(
+        is_ok(co_await client.group_client.call(0, kInsert, record, client.host.get_time() + 2s)));
+  }
+
+  static Task<void> generate_writes(ReadingClient& client, TaskScope& tasks) {
+    while (true) {
+      co_await client.host.sleep_for(client.host.add_jitter(20ms));
+      tasks.spawn(write_key(client));
+    }
+  }
+
+  SlowHostInjector injector_{simulator, /*disk_delay=*/1ms};
+  std::deque<TaskScope> task_scopes_;
+};
+
+class SlowLeaderTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SlowLeaderTest, testing::ValuesIn(get_test_seeds(1)));
+
+TEST_P(SlowLeaderTest, SlowLeaderIsReplacedWithin120Ms) {
+  for (const char* slowness : {"net:12", "net:40", "net:2000", "inbound:200", "pause:1000",
+                               "client_net:40", "client_net:2000", "queue:20"}) {
+    SCOPED_TRACE(slowness);
+    LoadedGroup group(GetParam());
+    group.start_load();
+    const NodeId leader_id = group.find_leader();
+    group.slow_down_node(leader_id, slowness);
+    EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 120ms));
+    group.simulator.run_for(300ms);
+    EXPECT_EQ(group.count_elections(500ms), 0);
+  }
+}
+
+TEST_P(SlowLeaderTest, StarvedLeaderIsReplacedAlthoughItAnswersSomePingsInTime) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  const NodeId leader_id = group.find_leader();
+  group.slow_down_node(leader_id, "starve:20");
+  EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 500ms));
+}
+
+TEST_P(SlowLeaderTest, SlowLeaderIsReplacedWhicheverFollowerIsSlowToo) {
+  for (const char* slowness : {"net:40", "disk:1000"}) {
+    for (int follower_index = 0; follower_index < kVoterCount - 1; ++follower_index) {
+      SCOPED_TRACE(fmt::format("{} on follower {}", slowness, follower_index));
+      LoadedGroup group(GetParam());
+      group.start_load();
+      const NodeId leader_id = group.find_leader();
+      const NodeId follower_id = group.get_followers()[follower_index];
+      group.slow_down_node(leader_id, "net:40");
+      group.slow_down_node(follower_id, slowness);
+      EXPECT_TRUE(group.wait_for_other_leader({leader_id, follower_id}, 150ms));
+    }
+  }
+}
+
+TEST_P(SlowLeaderTest, IdleGroupReplacesItsSlowLeaderBeforeAnyWrite) {
+  LoadedGroup group(GetParam());
+  const NodeId leader_id = group.find_leader();
+  group.slow_down_node(leader_id, "net:20");
+  EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 200ms));
+}
+
+TEST_P(SlowLeaderTest, SlownessOfAllNodesCausesNoElection) {
+  for (const char* slowness : {"net:20", "disk:40", "client_net:40", "pause:200", "queue:20"}) {
+    SCOPED_TRACE(slowness);
+    LoadedGroup group(GetParam());
+    group.start_load();
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+      group.slow_down_node(node_id, slowness);
+    EXPECT_EQ(group.count_elections(2s), 0);
+  }
+}
+
+TEST_P(SlowLeaderTest, SlowFollowerCausesNoElection) {
+  for (const char* slowness : {"net:100", "inbound:100", "starve:50"}) {
+    SCOPED_TRACE(slowness);
+    LoadedGroup group(GetParam());
+    group.start_load();
+    // The first successors are among those with the highest ids.
+    for (const NodeId node_id : group.get_followers() | std::views::drop(5))
+      group.slow_down_node(node_id, slowness);
+    EXPECT_EQ(group.count_elections(2s), 0);
+  }
+}
+
+TEST_P(SlowLeaderTest, SlowLinkToOneFollowerCausesNoElection) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  SimulatedHost& leader_host = group.get_host(group.find_leader());
+  for (const NodeId follower_id : group.get_followers()) {
+    leader_host.set_link_delay(group.get_host(follower_id), 100ms);
+    EXPECT_EQ(group.count_elections(400ms), 0);
+    leader_host.set_link_delay(group.get_host(follower_id), 0s);
+    EXPECT_EQ(group.count_elections(200ms), 0);
+  }
+}
+
+TEST_P(SlowLeaderTest, SlowLinksToTwoClientsCauseNoElection) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  for (int i = 0; i < 2; ++i)
+    group.get_host(group.find_leader()).set_link_delay(group.clients[i].host, 100ms);
+  EXPECT_EQ(group.count_elections(2s), 0);
+}
+
+TEST_P(SlowLeaderTest, FollowersOfATimelyLeaderSendOnlyResponses) {
+  LoadedGroup group(GetParam());
+  const auto count_batches = [&](const std::vector<NodeId>& node_ids) {
+    double batch_count = 0;
+    for (const NodeId node_id : node_ids)
+      batch_count += group.get_metric(node_id, "raft_sent_batches_total");
+    return batch_count;
+  };
+  const auto count_unrequested_batches = [&] {
+    return count_batches(group.get_followers()) - count_batches({group.find_leader()});
+  };
+  group.simulator.get_network_options().latency = 500us;
+  const double old_count = count_unrequested_batches();
+  const double old_leader_count = count_batches({group.find_leader()});
+  group.simulator.run_for(5s);
+  EXPECT_LE(count_unrequested_batches() - old_count, 2 * kVoterCount);
+  // One heartbeat per follower and 50 ms.
+  EXPECT_LE(count_batches({group.find_leader()}) - old_leader_count, 102 * (kVoterCount - 1));
+}
+
+// All nodes lead about two groups, so only the load distinguishes them.
+TEST_P(SlowLeaderTest, TwoBusyGroupsOfOneNodeGetDifferentLeadersAndKeepThem) {
+  constexpr int kGroupCount = 2 * kVoterCount;
+  ReplicatedCluster cluster(GetParam(), kGroupCount);
+  cluster.simulator.run_for(15s);
+  std::map<NodeId, std::vector<GroupId>> led_group_ids;
+  for (GroupId group_id = 0; group_id < kGroupCount; ++group_id)
+    led_group_ids[cluster.find_leader(group_id)].push_back(group_id);
+  const std::vector<GroupId> busy_ids =
+      std::ranges::max(led_group_ids | std::views::values, {}, &std::vector<GroupId>::size);
+  const auto write_keys = [&](GroupId group_id) -> Task<void> {
+    while (true) {
+      EXPECT_TRUE(is_ok(co_await cluster.insert_async("key", group_id)));
+      co_await cluster.client_host.sleep_for(2ms);
+    }
+  };
+  TaskScope tasks(cluster.client_host);
+  for (int i = 0; i < 2; ++i) tasks.spawn(write_keys(busy_ids[i]));
+  const auto find_leaders = [&] {
+    return std::pair(cluster.find_leader(busy_ids[0]), cluster.find_leader(busy_ids[1]));
+  };
+  // The rates average 16 s.
+  cluster.simulator.run_for(16s);
+  const auto leader_ids = find_leaders();
+  EXPECT_NE(leader_ids.first, leader_ids.second);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(find_leaders(), leader_ids);
+}
+
+}  // namespace
+}  // namespace quorumfs
