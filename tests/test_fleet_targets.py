@@ -13,8 +13,9 @@ HOSTS = tuple(Host(f"{role}{index}", role, "host.invalid", 1)
               for role, count in HOST_COUNTS.items() for index in range(count))
 PLAN = Plan(HOSTS, rate_per_node=250, clients_per_node=5, peak_percent=240, phase_seconds=20,
             partition_count=None, settings=())
-(FAILURES, LATENCY, SLOW_LATENCY, DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, HEALTHY_BACKFILL,
- LOSS_BACKFILL, DATA, NIGHT_SPREAD, PEAK_SPREAD) = range(12)
+(FAILURES, LATENCY, SLOW_LATENCY, BASELINE_LATENCY, MOUNT_LATENCY, DEADLINE, UNKNOWN_OUTCOMES, PEAK,
+ RECOVERY, HIGHEST_RATE, HEALTHY_BACKFILL, LOSS_BACKFILL, DATA, NIGHT_SPREAD,
+ PEAK_SPREAD) = range(15)
 LOSS_SECOND = 80
 
 
@@ -90,13 +91,14 @@ def run():
 
 def test_design_size_has_the_design_load():
     assert PLAN.format_description().splitlines()[1] == (
-        "3,000 clients, 150,000 writes/s, 1,500 directories, 50,000 deletes under 2,000 writers.")
+        "3,000 clients, 150,000 writes/s, 0 further mounts, 1,500 directories, "
+        "50,000 deletes under 2,000 writers.")
 
 
 def test_ramp_holds_twice_the_rate_longer_than_its_other_steps():
     phases = dataclasses.replace(PLAN, step_percent=50, peak_percent=250).get_phases("ramp")
     assert [(phase.rate, phase.get_duration()) for phase in phases[1:]] == [
-        (150_000, 8), (225_000, 8), (300_000, 20), (375_000, 8)]
+        (150_000, 8), (225_000, 8), (300_000, 20), (375_000, 8), (150_000, 10), (150_000, 10)]
 
 
 def test_run_without_defects_meets_every_target(run):
@@ -111,6 +113,7 @@ def test_run_without_defects_meets_every_target(run):
     ("ramp", 49, "write", "overloaded", []),
     ("ramp", 50, "write", "overloaded", [PEAK]),
     ("ramp", 70, "write", "outcome_unknown", [UNKNOWN_OUTCOMES]),
+    ("ramp", 100, "write", "overloaded", [RECOVERY]),
 ])
 def test_one_error_misses_its_targets(run, step, second, operation, error, expected_targets):
     get_statistics(getattr(run, step), second, operation)["errors"][error] = 1
@@ -119,7 +122,7 @@ def test_one_error_misses_its_targets(run, step, second, operation, error, expec
 
 @pytest.mark.parametrize("step, phase_name, key, value, expected_target", [
     ("night", "start", "p99_us", 100_000, LATENCY),
-    ("night", "slow", "p99_us", 56_000, SLOW_LATENCY),
+    ("night", "slow", "p99_us", 58_000, SLOW_LATENCY),
     ("ramp", "200%", "count", 20 * 280_000, PEAK),
 ])
 def test_phase_beyond_a_limit_misses_it(run, step, phase_name, key, value, expected_target):
@@ -144,6 +147,17 @@ def test_backfill_limit_changes_at_the_losses(run, second, age, expected_targets
     assert run.get_unmet_targets() == dict.fromkeys(expected_targets, "missed")
 
 
+def test_healthy_latency_is_compared_with_the_baseline_and_the_mounts(run):
+    baseline = Run()
+    get_latency(baseline.night, "healthy")["p99_us"] = 30_000
+    run.night.reports["mounts"] = make_load("night", 1000).reports["load"]
+    assert MOUNT_LATENCY not in run.get_unmet_targets()
+    assert run.get_unmet_targets(baseline)[BASELINE_LATENCY] == "missed"
+    get_latency(run.night, "healthy")["p99_us"] = 40_000
+    assert run.get_unmet_targets()[MOUNT_LATENCY] == "missed"
+    assert BASELINE_LATENCY not in run.get_unmet_targets(baseline)
+
+
 def test_busy_metadata_node_misses_the_spread(run):
     for sample in run.night.records["metadata1"].samples:
         sample["process_cpu_seconds_total"] *= 1.7
@@ -158,9 +172,9 @@ def test_busy_metadata_node_misses_the_spread(run):
     (lambda run: run.deletes["latency"].update(count=49_999), [FAILURES]),
     (lambda run: run.night.reports.pop("slow"), [FAILURES, SLOW_LATENCY, HEALTHY_BACKFILL]),
     (lambda run: run.ramp.reports["load"].update(process_count=1),
-     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, DATA, PEAK_SPREAD]),
+     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, RECOVERY, HIGHEST_RATE, DATA, PEAK_SPREAD]),
     (lambda run: run.results.remove(run.ramp),
-     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, HIGHEST_RATE, PEAK_SPREAD]),
+     [DEADLINE, UNKNOWN_OUTCOMES, PEAK, RECOVERY, HIGHEST_RATE, PEAK_SPREAD]),
     (lambda run: setattr(run.backfill, "error", "timeout"), [LOSS_BACKFILL, DATA]),
     (lambda run: run.verify.down_names.pop(), [DATA]),
     (lambda run: run.verify.reports["verify"]["counters"].update(unverified_files=1), [DATA]),

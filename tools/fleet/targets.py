@@ -104,7 +104,7 @@ def get_healthy_p99_us(night: StepResult, report: str = "load") -> float:
 def check_baseline_latency(run: list[StepResult], baseline_run: list[StepResult] | None) -> Outcome:
     night = find_last_load(run, "night")
     if baseline_run is None:
-        return Outcome("-", None, ["no baseline"])
+        return Outcome("-", None)
     baseline_us = get_healthy_p99_us(find_last_load(baseline_run, "night"))
     ratio = get_healthy_p99_us(night) / max(1, baseline_us)
     return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.5, list_load_omissions(night))
@@ -113,7 +113,7 @@ def check_baseline_latency(run: list[StepResult], baseline_run: list[StepResult]
 def check_mount_latency(run: list[StepResult]) -> Outcome:
     night = find_last_load(run, "night")
     if "mounts" not in night.reports:
-        return Outcome("-", None, ["no mounts"])
+        return Outcome("-", None, list_load_omissions(night))
     ratio = get_healthy_p99_us(night, "mounts") / max(1, get_healthy_p99_us(night))
     return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.2, list_load_omissions(night))
 
