@@ -13,7 +13,8 @@ TYPE_DEFINITION = re.compile(r"(?:(?:enum )?class|struct|union|enum) (\w+)(?: fi
 
 def list_external_types(source):
     namespaces = []
-    for line in source.splitlines():
+    # clang-format leaves the end of a namespace of one line without a comment.
+    for line in re.sub(r"(?m)^namespace .*\n.*;\n}$", "", source).splitlines():
         if match := NAMESPACE_START.match(line):
             namespaces.append(match[1])
         elif line.startswith("}  // namespace"):
