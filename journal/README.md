@@ -44,12 +44,14 @@ The options for a design, their measurements, and the choice.
 - [System calls other than read and write on the mount](decisions/mount-system-calls.md)
 - [One path for mutations, and one service per partition](decisions/mutation-path.md)
 - [Nodes that are not what they claim](decisions/node-identity.md)
+- [How a node uses its cores](decisions/node-threads.md)
 - [Keeping deleted files for their readers](decisions/open-file-claims.md)
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
 - [Keeping repair from spreading corruption](decisions/parity-verification.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
 - [Rack maintenance](decisions/rack-maintenance.md)
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)
+- [When a Raft round starts](decisions/raft-rounds.md)
 - [Replacing a slow leader](decisions/raft-slow-leader.md)
 - [Read leases](decisions/read-leases.md)
 - [The cost of validating every read](decisions/read-validation.md)

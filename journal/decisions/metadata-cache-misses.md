@@ -7,7 +7,7 @@ A model-labelled design review found that every read of RocksDB ran on the event
 
 ## Options
 
-Only the last was built.
+The last was built first. [Prefetching](#parallel-misses) was added to it later.
 
 | Option | Why not |
 |---|---|
@@ -46,6 +46,26 @@ With one read of the leader hung for 5 s, and two other nodes of 14 paused, the 
 
 On hits, entering and leaving a strand takes 112 to 130 ns in a loop. Closed-loop appends to one partition were too noisy to show it: 31,700, 41,500 and 32,400 writes/s before, and 41,500, 30,800 and 26,700 after.
 
+## Parallel misses
+
+A strand has one miss in flight. Prefetching was rejected above as a replacement for strands, but beside them it need not be complete or correct.
+A prefetch is a function that follows an entry to its inode and first extent in RocksDB, without the write buffer. It first runs on the loop with
+disk reads refused, and goes to a thread only if one was. That doubles the lookups, so a replica prefetches only while its misses are frequent.
+
+`populate_namespace` and `metadata_load`: one partition with 6.5 million empty files (332 MiB), a block cache of 32 MiB, no page cache, and 1 ms per read.
+Nine replicas shared four cores of a loaded host. Each run offers its rate for 3 s, on random files.
+
+| Offered | Before, two runs: successes/s | p50 ms | After, two runs: successes/s | p50 ms |
+|---|---|---|---|---|
+| 300 lookups/s | All | 16, 14 | All | 7.5, 7.6 |
+| 3,000 lookups/s | 579, 711 | 1,015, 1,239 | All | 10, 13 |
+| 1,000 removals/s | 53, 65 | 1,037, 1,057 | 662, 515 | 1,007, 906 |
+
+At 300 lookups/s, the misses that blocked the strand fell from about 2,200 to 70, and p99 from 83-108 ms to 10-12 ms.
+
+The first version let a request wait 100 ms for its prefetch. In a long queue, requests then entered the strand and missed serially: 697 lookups/s and 170 removals/s.
+A request now waits while any prefetch makes progress. The threshold fell from 20 to 8 misses per 100 ms in the same change.
+
 ## Left open
 
-A replica has one miss in flight, about 4,000 per second. A query or command without a time slice, such as the attributes of 1,024 scattered inodes, delays its partition's writes by all its misses.
+The reads of one request are serial, although outside the strand. The branches of transactions across partitions, background scans and the inodes of a listing are not prefetched.
