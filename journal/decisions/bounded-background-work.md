@@ -36,8 +36,12 @@ Local clusters with 12 metadata nodes, on 4 cores of a loaded host, one run each
 |---|---|---|
 | 50 of 150 nodes return; 64 partitions. Reference queries per second in the next 8 s | 4,999 | 495 |
 | Watermark reads per second 20 s later | 772 | Below 16 |
+| 3,000 clients saturate 300 storage nodes and 128 partitions. Reference queries per second, 5 to 10 s after their exit | 44,898, and 60,146 at 25 s | 9 |
+| `backfill wait` 30 s after their exit | 38 s | 6.8 s |
 | An epoch with 128 partitions: requests | 48,435 | 3,138 |
 | The same: CPU seconds of the metadata nodes in 25 s, of which about 12 are idle work | 26.8 | 14.7 |
+
+The second overload run also had other changes of the same day.
 
 ## Wrong guesses
 

@@ -13,6 +13,7 @@ A scale review by a model found four limits at 600 nodes.
 
 **The next copyset after 256 MiB.** A new seed per segment would make every client open new connections in each epoch. A seed per GiB
 would leave 2 GB on 25 of 60 nodes. With 256 MiB, 53 are expected. Measured: 3 GiB on 58 nodes instead of 14, and reads of 1 GiB came from 32 instead of 10.
+Writing them took 11.9, 12.5 and 12.1 s, against 12.0, 11.6 and 13.1 s in alternating runs on a loaded host.
 
 **Four spares per copyset.** Records do not store their seed, so repair finds the one of 4,096 that ranks the members highest.
 A hash of the members would be cheaper, but gives other spares after each replacement.
