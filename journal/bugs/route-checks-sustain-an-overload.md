@@ -19,4 +19,18 @@ Each row is one run of that ramp, with 850 writes/s as the capacity.
 
 On top of a longer interval, these gained nothing: probes that are spaced by the last round trip, a longer delay after `overloaded`, fewer generation queries, and the write window's backoff for commits.
 
-**Open.** The goodput in that overload is only a quarter of the capacity. If a leader is also killed, 23 writes are unknown. The probable cause is that all clients connect to its successor at once.
+**A second cause.** After a step of new clients to three times the capacity, 6 of 20 seeds still had errors 15 s after the load fell, and one had 2 writes/s.
+Creations and segment openings wait for seconds in the queue, and each of them started checks. Such calls now start one only after half of their time beyond 2 s, up to 4 s.
+The price: a creation by a client that is cut off from only the leader takes 4 s, unless a write has found the relay already.
+
+| Variant, on the worst seed | Writes/s from 12 to 16 s after the fall, of 250 |
+|---|---|
+| The first fix alone | 1 |
+| Exponential backoff after unanswered checks | 1 |
+| A longer delay after `overloaded` | 2 |
+| Later hedges of segment openings | 2 |
+| **Later checks for long calls** | 255 |
+
+**Open.** The goodput in the ramp's overload is only a quarter of the capacity. If a leader is also killed, 23 writes are unknown. The probable cause is that all clients connect to its successor at once.
+
+**Test.** `OverloadedLeadersRecoverOnceTheLoadFalls`.

@@ -64,4 +64,4 @@ A burst is therefore any backlog that can finish in time.
 
 ## Open
 
-Such a step still fails one or two writes of a light client: in 1 of 12 seeds with slow links, and 4 of 12 with shared roles. Only a fair queue per client in front of the bottleneck could prevent them.
+Such a step still fails a few writes of a light client: in 1 of 21 runs with slow disks, 3 of 9 with slow links, and 4 of 12 with shared roles. Only a fair queue per client in front of the bottleneck could prevent them.

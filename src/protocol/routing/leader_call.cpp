@@ -10,6 +10,7 @@ constexpr int kSendMarginDivisor = 10;
 constexpr int kSearchTimeDivisor = 4;
 // Leaves time to find a relay before the send deadline of a write.
 constexpr Duration kMaxRouteCheckDelay = 800ms;
+constexpr Duration kMaxRouteCheckInterval = 4s;
 // A call with more time left can repeat a refused attempt, so it must not compete with writes for
 // the priority of GroupCallOptions::repetition_method_id.
 constexpr Duration kMaxRepetitionTimeout = 2s;
@@ -140,7 +141,7 @@ class LeaderCall {
         compare_routes();
       }
       if (now >= route_check_time_) {
-        route_check_time_ = now + LeaderRoute::kProbeInterval;
+        route_check_time_ = now + route_check_interval_;
         check_route();
       }
       co_await subscription_.changed.wait(
@@ -160,7 +161,13 @@ class LeaderCall {
   const Duration route_check_delay_ =
       std::clamp(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
                  LeaderRoute::kMinSilence, kMaxRouteCheckDelay);
-  TimePoint route_check_time_ = runtime_.get_time() + route_check_delay_;
+  // Calls with more time than a write wait for seconds in a busy leader's queue. If they checked
+  // the route as often as writes do, their probes would sustain the overload.
+  const Duration route_check_interval_ =
+      std::clamp<Duration>((call_.deadline - runtime_.get_time() - kMaxRepetitionTimeout) / 2,
+                           LeaderRoute::kProbeInterval, kMaxRouteCheckInterval);
+  TimePoint route_check_time_ =
+      runtime_.get_time() + std::max(route_check_delay_, route_check_interval_);
   // Of the current attempt.
   Leadership leadership_;
   NodeId relay_id_ = 0;

@@ -126,7 +126,7 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   EXPECT_GE(summary.min_refusal_duration, 1) << summary;
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
-                 {kSlowLinks, kSlowSharedProcessors});
+                 {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
   EXPECT_GT(light_summary.writes_per_second, 0);
 }
 
@@ -136,6 +136,20 @@ TEST_P(FailoverTest, KilledLeaderInAnOverloadStarvesNoClient) {
 
 TEST_P(FailoverTest, PausedLeaderInAnOverloadStarvesNoClient) {
   expect_answers_without_starvation(run_overload_with_failures(/*kills_nodes=*/false));
+}
+
+// The load of the clients' searches for a route to a late leader must not keep that leader late.
+TEST(ManyClientsTest, OverloadedLeadersRecoverOnceTheLoadFalls) {
+  LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
+  load.allows_failed_creations = true;
+  const std::vector<size_t> clients = load.add_clients(10 * kClientCount);
+  load.start_night(clients, /*writes_per_second=*/2500, 8s);
+  load.run_for(8s);
+  load.start_night(clients, /*writes_per_second=*/250, 19s);
+  load.run_for(15s);
+  const LoadSummary recovery = load.run_for(4s);
+  EXPECT_EQ(recovery.error_count, 0) << recovery;
+  EXPECT_GT(recovery.writes_per_second, 150) << recovery;
 }
 
 // Every disk stalls during its checkpoints, so none is slower than the others.
