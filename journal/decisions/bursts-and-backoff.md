@@ -12,7 +12,8 @@ All figures are from the simulator.
 | Metadata processors | The test put 48 logs on 4 partitions at random, which [saturates one leader](../bugs/unbatched-segment-probes.md) for the whole run. No admission rule can accept that load | On that hardware, this test puts its files on the partitions in turn |
 
 The test allows no refusal again. With bursts of twice the limit, 1 of 48 runs still failed: two frames exceeded a small window, one was
-predicted to be late, and that halved the target latency. A burst may therefore also hold two writes of its own size.
+predicted to be late, and that halved the target latency. A burst may therefore also hold two writes of its own size. Then 1 of 45 runs failed in the same way,
+so no write is predicted to be late while the backlog is within twice the limit.
 
 Without slow start, a step to four times the load failed the light client in 4 of 16 runs, and with it in 4 too. Closed-loop writers had 1,129 refusals without it, so it stays.
 

@@ -58,11 +58,13 @@ uint64_t WriteWindow::compute_limit() const {
 void WriteWindow::admit_waiting_writes() {
   if (pacing_timer_.is_scheduled() || (waiting_writes_.empty() && late_writes_.empty())) return;
   const TimePoint now = runtime_.get_time();
-  const auto is_late = [&](const Permit& write) {
-    return now > (can_drain_backlog(write) ? write.deadline_ - latency_ / 2
-                                           : get_latest_safe_start(write));
-  };
   const uint64_t limit = compute_limit();
+  const auto is_late = [&](const Permit& write) {
+    // A late write lowers the limit, so a short backlog must not cause one by a mere prediction.
+    const bool is_backlog_short =
+        can_drain_backlog(write) || waiting_bytes_ <= kMaxBurstFactor * limit;
+    return now > (is_backlog_short ? write.deadline_ - latency_ / 2 : get_latest_safe_start(write));
+  };
   if (!backoff_.is_active()) admit_burst(limit);
   while (in_flight_bytes_ <= limit) {
     if (waiting_writes_.empty()) {
