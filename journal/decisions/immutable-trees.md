@@ -42,3 +42,6 @@ Metadata requests by the nodes' `rpc_requests_total`, on a local cluster of 18 n
 
 - The first version mapped no further files on a mount, although its simulation passed: the mount calls the directory cache directly, and only `Client::look_up_entry` told the extent cache of a file. Counting the requests of a real program showed it.
 - The first version let an `O_RDWR` whose flags it could not read share the readers' pages. It now gets its own inode, at the price of `EPERM` if it has `O_TRUNC`.
+- The first version recreated the file in the SETATTR, if the thread had just looked it up. An independent test called `stat` and then opened a bind mount of the file: the open failed, and the file was empty. The recreation now waits for the repetition's lookup, which also removed the test of the path's text.
+- The same test found four more faults. A recreation gave the old node a link count of 0, for which the kernel refuses `link`. A repeated open could meet the next freeze, so its lookup now registers the mount. A closed `O_TMPFILE` was charged until its deletion. A file kept the exemption from P3 after it had left its tree.
+- A library's release that was repeated after an outage could arrive after the next open's first write, and freeze that part. The open now waits for it.

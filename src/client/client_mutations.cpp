@@ -122,6 +122,11 @@ Task<Result<FileAttributes>> Client::create_file(InodeId directory_id, std::stri
                           co_await components_->apply_mutation(std::move(request)));
   FileAttributes file = to_file_attributes(response.attributes());
   if (inode.registers_writer && file.needs_writer_registration()) {
+    // A later release would freeze the file after the first write of this open.
+    if (!co_await components_->writer_registry.wait_for_release(file.handle)) {
+      co_return make_error(ErrorCode::kOutcomeUnknown,
+                           "the last close of inode_id={} is unfinished", file.handle.inode_id);
+    }
     components_->writer_registry.add_writer(
         file.handle, response.is_created() ? Registration::kConfirmed : Registration::kPossible);
   }

@@ -2,7 +2,6 @@
 
 #include <sys/syscall.h>
 
-#include "fuse/caller/rename_paths.h"
 #include "fuse/caller/thread_files.h"
 
 namespace quorumfs {
@@ -13,10 +12,8 @@ std::optional<size_t> find_path_index(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_open
     case SYS_open:
-    case SYS_creat:
-#endif
-    case SYS_truncate:
       return 0;
+#endif
     case SYS_openat:
     case SYS_openat2:
     case SYS_open_by_handle_at:
@@ -38,19 +35,6 @@ Task<std::optional<uint64_t>> read_open_flags(CallerInspector& inspector, pid_t 
       [thread_id, argument] { return read_array<uint64_t>(thread_id, argument, 1); });
   if (open_how.empty()) co_return std::nullopt;
   co_return open_how.front();
-}
-
-Task<bool> has_descriptor_path(CallerInspector& inspector, pid_t thread_id) {
-  const SystemCall call = co_await inspector.read_system_call(thread_id);
-  if (call.number == SYS_open_by_handle_at) co_return true;
-  const std::optional<size_t> path_index = find_path_index(call);
-  if (!path_index) co_return false;
-  const uint64_t address = call.arguments[*path_index];
-  co_return co_await inspector.run_memory_reader([thread_id, address] {
-    const std::string directory = read_path(thread_id, address).value_or(SplitPath()).directory;
-    return directory == "/dev/" || directory == "/dev/fd/" ||
-           (directory.starts_with("/proc/") && directory.ends_with("/fd/"));
-  });
 }
 
 }  // namespace quorumfs

@@ -6,6 +6,12 @@
 #include "fuse/caller/thread_files.h"
 
 namespace quorumfs {
+namespace {
+
+struct SplitPath {
+  std::string directory;
+  std::string name;
+};
 
 std::optional<SplitPath> read_path(pid_t thread_id, uint64_t path_address) {
   const std::vector<char> bytes = read_array<char>(thread_id, path_address, PATH_MAX);
@@ -16,6 +22,8 @@ std::optional<SplitPath> read_path(pid_t thread_id, uint64_t path_address) {
   const size_t name_offset = path.rfind('/') + 1;
   return SplitPath{path.substr(0, name_offset), path.substr(name_offset)};
 }
+
+}  // namespace
 
 Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, std::string name) {
   co_return co_await inspector.run_memory_reader([call, name] {

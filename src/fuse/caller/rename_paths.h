@@ -6,14 +6,6 @@
 
 namespace quorumfs {
 
-struct SplitPath {
-  std::string directory;
-  std::string name;
-};
-
-// Reads the thread's memory, so it needs CallerInspector::run_memory_reader().
-std::optional<SplitPath> read_path(pid_t thread_id, uint64_t path_address);
-
 // What a name that a rename looks up can be. The kernel's request does not say.
 enum class RenameRole { kAncestor, kSource, kSourceInTargetDirectory, kTarget };
 

@@ -11,8 +11,6 @@ namespace {
 
 // Covers the requests of one system call and of its repetition.
 constexpr Duration kRepetitionTimeout = 10s;
-// Beyond this count, the states of threads without a request in one kRepetitionTimeout are removed.
-constexpr size_t kMaxIdleThreadCount = 16384;
 
 }  // namespace
 
@@ -31,11 +29,9 @@ void FrozenFiles::detach_nodes_after_rollback() {
 
 std::optional<NodeSelector::Selection> FrozenFiles::select_private_node(
     const NodeSelector::Lookup& lookup) {
-  const auto thread = threads_.find(lookup.thread_id);
-  if (thread == threads_.end() || thread->second.private_file != lookup.attributes.handle ||
-      !lookup.attributes.has_final_contents()) {
+  const auto repetition = find_repetition(lookup.thread_id, lookup.attributes.handle.inode_id);
+  if (!repetition || repetition->truncating_call || !lookup.attributes.has_final_contents())
     return std::nullopt;
-  }
   MountNode& node = *context_.nodes.add_node(lookup.attributes);
   context_.nodes.detach_node(node);
   node.lookup_count = 1;
@@ -43,21 +39,31 @@ std::optional<NodeSelector::Selection> FrozenFiles::select_private_node(
   return NodeSelector::Selection{.node_id = node.node_id, .is_cacheable = false};
 }
 
-void FrozenFiles::record_lookup(const NodeSelector::Lookup& lookup, fuse_ino_t node_id) {
-  if (!lookup.attributes.may_need_recreation()) return;
-  ThreadState& thread = get_thread_state(lookup.thread_id);
-  thread.node_id = node_id;
-  thread.entry = lookup.entry;
-  thread.is_opened = false;
+Task<Result<bool>> FrozenFiles::prepare_repetition(pid_t thread_id, const FileAttributes& file) {
+  const std::optional<Repetition> repetition = find_repetition(thread_id, file.handle.inode_id);
+  if (!repetition || !file.may_need_recreation()) co_return true;
+  if (repetition->truncating_call) {
+    // A repetition that has not found the file leaves its record behind.
+    const SystemCall call = co_await context_.caller_inspector.read_system_call(thread_id);
+    if (call != repetition->truncating_call) co_return true;
+  }
+  if (!file.is_frozen) {
+    WriterRegistry& writers = context_.client.get_writer_registry();
+    writers.add_writer(file.handle);
+    hold_writer(thread_id, file.handle);
+    co_return co_await writers.ensure_registration(file.handle);
+  }
+  if (!repetition->truncating_call) co_return true;
+  const Result<FileHandle> current = co_await recreate_file(thread_id, file.handle);
+  if (!has_error(current, ErrorCode::kFileGone)) QFS_CO_RETURN_IF_ERROR(current);
+  co_return false;
 }
 
 Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<MountNode> node,
                                              int flags) {
-  bool is_repetition = false;
-  if (const auto thread = threads_.find(thread_id); thread != threads_.end()) {
-    if (std::exchange(thread->second.is_opened, true)) thread->second.node_id = 0;
-    is_repetition = std::exchange(thread->second.private_file, {}) == node->handle;
-  }
+  const std::optional<Repetition> repetition = find_repetition(thread_id, node->handle.inode_id);
+  const bool is_repetition = repetition && !repetition->truncating_call;
+  if (is_repetition) end_repetition(thread_id);
   detach_nodes_after_rollback();
   if (node->precedes_rollback) {
     co_return make_error(ErrorCode::kFileGone, "the node precedes a restore or recovery");
@@ -84,57 +90,54 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
 }
 
 void FrozenFiles::request_private_node(pid_t thread_id, FileHandle handle) {
-  get_thread_state(thread_id).private_file = handle;
+  expect_repetition(thread_id, handle.inode_id, std::nullopt);
 }
 
-Task<Result<void>> FrozenFiles::prepare_truncation(pid_t thread_id, const MountNode& node) {
-  std::optional<Recreation> recreation;
-  if (recreations_.contains(thread_id)) recreation = recreations_.at(thread_id);
-  end_recreation(thread_id);
-  const auto thread = threads_.extract(thread_id);
-  WriterRegistry& writers = context_.client.get_writer_registry();
+// The recreation waits for the next lookup, because none follows through /proc/self/fd or a file's
+// bind mount, and a call that fails must keep the contents.
+Task<Result<FileAttributes>> FrozenFiles::finish_truncation(
+    pid_t thread_id, const MountNode& node, Task<Result<FileAttributes>> truncation) {
+  const std::optional<Repetition> repetition = find_repetition(thread_id, node.handle.inode_id);
+  Result<FileAttributes> result = co_await truncation;
+  end_repetition(thread_id);
   if (!node.kernel_attributes.get_latest().may_need_recreation() ||
-      writers.is_registered(node.handle)) {
-    co_return {};
+      node.mapping.has_private_pages ||
+      (!has_error(result, ErrorCode::kNotPermitted) && !has_error(result, ErrorCode::kFileGone))) {
+    co_return result;
   }
-  // In these cases no further lookup would follow. The truncation of a frozen file is then refused.
-  if (!thread || node.mapping.has_private_pages || thread.mapped().node_id != node.node_id ||
-      (recreation && recreation->entry == thread.mapped().entry)) {
-    co_return {};
-  }
-  if (co_await has_descriptor_path(context_.caller_inspector, thread_id)) co_return {};
-
-  const Result<FileHandle> current =
-      co_await recreate_file(thread_id, node.handle, thread.mapped().entry);
-  if (has_error(current, ErrorCode::kFileGone)) co_return {};
-  QFS_CO_RETURN_IF_ERROR(current);
-  if (*current != node.handle)
-    co_return make_error(ErrorCode::kFileGone, "the frozen file was recreated");
-  end_recreation(thread_id);
-  co_return {};
+  const SystemCall call = co_await context_.caller_inspector.read_system_call(thread_id);
+  if (call.number == SystemCall::kUnknown || (repetition && repetition->truncating_call == call))
+    co_return result;
+  expect_repetition(thread_id, node.handle.inode_id, call);
+  co_return make_error(ErrorCode::kFileGone, "the truncation needs the next generation");
 }
 
-Task<Result<FileHandle>> FrozenFiles::recreate_file(pid_t thread_id, FileHandle handle,
-                                                    EntryKey entry) {
-  QFS_CO_ASSIGN_OR_RETURN(
-      const FileHandle current,
-      co_await context_.client.get_writer_registry().recreate_frozen_file(handle));
-  end_recreation(thread_id);
-  recreations_[thread_id] = {current, entry};
-  scope_.spawn(expire_recreation(thread_id, current));
+Task<Result<FileHandle>> FrozenFiles::recreate_file(pid_t thread_id, FileHandle handle) {
+  WriterRegistry& writers = context_.client.get_writer_registry();
+  QFS_CO_ASSIGN_OR_RETURN(const FileHandle current, co_await writers.recreate_frozen_file(handle));
+  hold_writer(thread_id, current);
   co_return current;
 }
 
-FrozenFiles::ThreadState& FrozenFiles::get_thread_state(pid_t thread_id) {
+void FrozenFiles::expect_repetition(pid_t thread_id, InodeId inode_id,
+                                    std::optional<SystemCall> truncating_call) {
   const TimePoint now = context_.get_time();
-  if (threads_.size() > kMaxIdleThreadCount && now >= next_sweep_time_) {
+  if (now >= next_sweep_time_) {
     next_sweep_time_ = now + kRepetitionTimeout;
-    absl::erase_if(threads_,
+    absl::erase_if(repetitions_,
                    [&](const auto& entry) { return entry.second.time + kRepetitionTimeout < now; });
   }
-  ThreadState& thread = threads_[thread_id];
-  thread.time = now;
-  return thread;
+  repetitions_[thread_id] = {now, inode_id, truncating_call};
+}
+
+std::optional<FrozenFiles::Repetition> FrozenFiles::find_repetition(pid_t thread_id,
+                                                                    InodeId inode_id) const {
+  const auto found = repetitions_.find(thread_id);
+  if (found == repetitions_.end() || found->second.inode_id != inode_id ||
+      found->second.time + kRepetitionTimeout < context_.get_time()) {
+    return std::nullopt;
+  }
+  return found->second;
 }
 
 // Pages from before the freeze can be outdated, and an earlier writer can still change them.
@@ -152,15 +155,26 @@ Task<bool> FrozenFiles::verify_pages(std::shared_ptr<MountNode> node) {
   co_return node->mapping.has_final_pages;
 }
 
-void FrozenFiles::end_recreation(pid_t thread_id) {
-  if (const auto recreation = recreations_.extract(thread_id))
-    context_.client.get_writer_registry().remove_writer(recreation.mapped().handle);
+void FrozenFiles::hold_writer(pid_t thread_id, FileHandle handle) {
+  release_writer(thread_id);
+  held_writers_[thread_id] = handle;
+  scope_.spawn(expire_writer(thread_id, handle));
 }
 
-Task<void> FrozenFiles::expire_recreation(pid_t thread_id, FileHandle handle) {
+void FrozenFiles::release_writer(pid_t thread_id) {
+  if (const auto writer = held_writers_.extract(thread_id))
+    context_.client.get_writer_registry().remove_writer(writer.mapped());
+}
+
+void FrozenFiles::end_repetition(pid_t thread_id) {
+  repetitions_.erase(thread_id);
+  release_writer(thread_id);
+}
+
+Task<void> FrozenFiles::expire_writer(pid_t thread_id, FileHandle handle) {
   co_await context_.client.get_runtime().sleep_for(kRepetitionTimeout);
-  const auto found = recreations_.find(thread_id);
-  if (found != recreations_.end() && found->second.handle == handle) end_recreation(thread_id);
+  const auto found = held_writers_.find(thread_id);
+  if (found != held_writers_.end() && found->second == handle) release_writer(thread_id);
 }
 
 }  // namespace quorumfs

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "fuse/caller/caller_inspector.h"
 #include "fuse/nodes/node_selector.h"
 #include "io/runtime/task_scope.h"
 
@@ -23,48 +24,49 @@ class FrozenFiles {
   // After a restore or recovery, later lookups get new nodes for all frozen and published inodes.
   void detach_nodes_after_rollback();
 
+  // Call it after each lookup. In a repeated truncation, it recreates a frozen file. In either
+  // repetition, it keeps an unfrozen file from freezing. Returns false if the lookup is outdated.
+  Task<Result<bool>> prepare_repetition(pid_t thread_id, const FileAttributes& file);
   // Returns a node for the repetition of an open with O_RDWR, if this lookup belongs to one.
   std::optional<NodeSelector::Selection> select_private_node(const NodeSelector::Lookup& lookup);
-  // Call it for every successful lookup.
-  void record_lookup(const NodeSelector::Lookup& lookup, fuse_ino_t node_id);
 
   // Returns whether the open may keep the kernel's pages, and needs no watch.
   // Errors: kFileGone (the kernel must resolve the path again), kNotPermitted.
   Task<Result<bool>> prepare_open(pid_t thread_id, std::shared_ptr<MountNode> node, int flags);
   // Makes the thread's next lookups of `handle` select a private node.
   void request_private_node(pid_t thread_id, FileHandle handle);
-  // Call it before a truncation to size 0 by path.
-  // Errors: kFileGone after the recreation of a frozen file; those of any mutation.
-  Task<Result<void>> prepare_truncation(pid_t thread_id, const MountNode& node);
-  // As WriterRegistry::recreate_frozen_file(). The writer counts until end_recreation() or a
+  // Takes the result of a truncation to size 0 by path. Turns its first refusal into kFileGone.
+  Task<Result<FileAttributes>> finish_truncation(pid_t thread_id, const MountNode& node,
+                                                 Task<Result<FileAttributes>> truncation);
+  // As WriterRegistry::recreate_frozen_file(). The writer counts until end_repetition() or a
   // timeout.
-  Task<Result<FileHandle>> recreate_file(pid_t thread_id, FileHandle handle, EntryKey entry);
-  void end_recreation(pid_t thread_id);
+  Task<Result<FileHandle>> recreate_file(pid_t thread_id, FileHandle handle);
+  void end_repetition(pid_t thread_id);
 
  private:
-  struct ThreadState {
+  // A call that has got ESTALE.
+  struct Repetition {
     TimePoint time;
-    // Of the last lookup of a write-once or frozen file. `node_id` is 0 after a second use.
-    fuse_ino_t node_id = 0;
-    EntryKey entry;
-    bool is_opened = false;
-    std::optional<FileHandle> private_file;
-  };
-  // Keeps other clients from freezing a new generation before the repetition has opened it.
-  struct Recreation {
-    FileHandle handle;
-    EntryKey entry;
+    InodeId inode_id = 0;
+    // Absent for an open with O_RDWR.
+    std::optional<SystemCall> truncating_call;
   };
 
-  ThreadState& get_thread_state(pid_t thread_id);
+  void expect_repetition(pid_t thread_id, InodeId inode_id,
+                         std::optional<SystemCall> truncating_call);
+  std::optional<Repetition> find_repetition(pid_t thread_id, InodeId inode_id) const;
+  // Takes over one count of the WriterRegistry.
+  void hold_writer(pid_t thread_id, FileHandle handle);
   Task<bool> verify_pages(std::shared_ptr<MountNode> node);
-  Task<void> expire_recreation(pid_t thread_id, FileHandle handle);
+  void release_writer(pid_t thread_id);
+  Task<void> expire_writer(pid_t thread_id, FileHandle handle);
 
   MountContext& context_;
   Epoch rollback_epoch_ = 0;
-  absl::flat_hash_map<pid_t, ThreadState> threads_;
+  absl::flat_hash_map<pid_t, Repetition> repetitions_;
   TimePoint next_sweep_time_;
-  std::map<pid_t, Recreation> recreations_;
+  // They keep a generation from freezing before the thread has opened it.
+  std::map<pid_t, FileHandle> held_writers_;
   TaskScope scope_;
 };
 

@@ -92,7 +92,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
     ++latest.link_count;
     selection.is_cacheable = false;
   }
-  // FrozenFiles recreates a file only after a lookup. `latest` can be from another hard link.
+  // Another mount can end a frozen generation. `latest` can be from another hard link.
   const double cache_seconds = selection.is_cacheable && !attributes.may_need_recreation() &&
                                        latest.ctime_ns == attributes.ctime_ns
                                    ? get_cache_seconds(context, attributes, request_time)

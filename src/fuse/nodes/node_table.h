@@ -57,6 +57,8 @@ struct MountNode {
   bool is_buffered = false;
   // A restore or recovery may have made this frozen or published inode writable again.
   bool precedes_rollback = false;
+  // This mount may be the file's `owner_client_id`.
+  bool may_be_temporary = false;
   std::string symlink_target;
   KernelAttributes kernel_attributes;
   DentryState dentry;

@@ -62,6 +62,11 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
+  if (attributes && attributes->is_frozen && attributes->link_count == 0) {
+    // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.
+    const auto current = co_await context.client.get_attributes({node.handle.inode_id, 0});
+    if (current) attributes->link_count = current->link_count;
+  }
   if (attributes) co_return record_attributes(context, node, *attributes, request_time);
   // The cluster retains only regular files, but the kernel can still be using any other inode.
   if (has_error(attributes, ErrorCode::kFileGone) && !S_ISREG(node.mode)) {
@@ -145,13 +150,13 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   node->dentry.recent_lookup.reset();
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
-  if (changes.size == 0 && !has_descriptor) {
-    QFS_CO_RETURN_IF_ERROR(
-        co_await context.frozen_files.prepare_truncation(request.get_caller().pid, *node));
-  }
   Task<Result<FileAttributes>> change =
       apply_attribute_changes(request, *node, changes, has_descriptor);
   if (changes.size) change = run_truncation(context, *node, *changes.size, std::move(change));
+  if (changes.size == 0 && !has_descriptor) {
+    change =
+        context.frozen_files.finish_truncation(request.get_caller().pid, *node, std::move(change));
+  }
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await change);
   record_attributes(context, *node, attributes, request_time);
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);

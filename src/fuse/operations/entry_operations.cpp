@@ -15,6 +15,8 @@ namespace {
 // A faster lookup was answered from a read lease, which can answer the getattr after it too.
 constexpr Duration kMinRequestDuration = 50us;
 constexpr Duration kMaxFreezeWaitTime = 1s;
+// Bounds the repetitions of a lookup while other writers freeze and recreate the file.
+constexpr int kMaxRecreationCount = 100;
 
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
                                                   const std::string& name,
@@ -91,6 +93,15 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     stale_open = context.stale_opens.extract(found);
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, co_await fetch_entry(context, parent, name));
+  for (int attempt = 0;
+       attempt < kMaxRecreationCount && found.attributes && found.attributes->may_need_recreation();
+       ++attempt) {
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_current,
+                            co_await context.frozen_files.prepare_repetition(
+                                request.get_caller().pid, *found.attributes));
+    if (is_current) break;
+    QFS_CO_ASSIGN_OR_RETURN(found, co_await fetch_entry(context, parent, name));
+  }
   if (!found.attributes) {
     const Duration timeout = std::max<Duration>(found.expiry_time - context.get_time(), 0s);
     co_return send_entry(request, {.ino = 0, .entry_timeout = to_seconds(timeout)});
@@ -120,8 +131,6 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
   node->dentry.recent_lookup.reset();
-  context.frozen_files.record_lookup({request.get_caller().pid, {parent, name}, attributes},
-                                     entry.ino);
   if ((node->open_count == 0 || node->mapping.has_final_pages) &&
       context.get_time() - request_time >= kMinRequestDuration) {
     remember_lookup(request, *node);
@@ -206,7 +215,11 @@ KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, 
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node =
       context.node_selector.find_last_node(request.get_caller().pid, {parent, name});
-  const InodeId kept_inode_id = node && node->writer_count > 0 ? node->handle.inode_id : 0;
+  const bool keeps_file =
+      node && node->writer_count > 0 &&
+      context.nodes.get_node(parent)->kernel_attributes.get_latest().allows_unlinked_writes;
+  const InodeId kept_inode_id = keeps_file ? node->handle.inode_id : 0;
+  if (keeps_file) node->may_be_temporary = true;
   co_return co_await remove_link(
       request, parent, name,
       context.client.remove_file(context.nodes.get_inode_id(parent), name, /*expected_inode_id=*/0,

@@ -206,7 +206,7 @@ Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId 
   }
   if (!file.may_need_recreation()) co_return co_await truncate_on_open(request, file.handle);
   QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await context.frozen_files.recreate_file(
-                                                       request.get_caller().pid, file.handle, {}));
+                                                       request.get_caller().pid, file.handle));
   co_return co_await truncate_on_open(request, handle);
 }
 
@@ -228,7 +228,8 @@ Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId
     file = co_await open_existing_file(request, directory_id, name, flags);
     if (file && is_writable(flags) && file->needs_writer_registration())
       client.get_writer_registry().add_writer(file->handle);
-    request.get_context().frozen_files.end_recreation(request.get_caller().pid);
+    if (flags & O_TRUNC)
+      request.get_context().frozen_files.end_repetition(request.get_caller().pid);
     if (!has_error(file, ErrorCode::kNotFound)) co_return file;
   }
   co_return make_error(ErrorCode::kFileGone, "the entry changed in each of {} attempts",
@@ -263,6 +264,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   // An update may otherwise reach the kernel before the creator applies this reply.
   if (watch) prepare_unconditional_reply(request, *node);
   add_open_file(request, node, file, writer, std::move(watch), mount_reference);
+  node->may_be_temporary = (file.flags & O_TMPFILE) == O_TMPFILE;
   node->creator_thread_id = request.get_caller().pid;
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};
@@ -299,6 +301,14 @@ KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t,
   co_return request.reply_success();
 }
 
+// Ends the charge to its quota. After a failure, that happens when the file is deleted.
+Task<void> release_temporary_file(Client& client, const MountNode& node) {
+  const Result<FileAttributes> file = co_await client.get_attributes(node.handle);
+  if (!file || file->link_count > 0 || node.open_count > 0) co_return;
+  const AttributeChanges changes{.allows_unlinked_writes = false};
+  std::ignore = co_await client.set_attributes(node.handle, changes);
+}
+
 // Sent after the last close, which releases flock and open file description locks.
 KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
@@ -325,6 +335,8 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
     if (open_handle != file.fh) continue;
     co_await release_owner_locks(context, *open_file.node, key.first, key.second);
   }
+  if (open_file.node->may_be_temporary && open_file.node->open_count == 0)
+    co_await release_temporary_file(context.client, *open_file.node);
   co_return request.reply_success();
 }
 

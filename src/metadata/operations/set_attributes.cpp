@@ -72,6 +72,8 @@ Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, Inode
   if (request.has_is_write_once()) attributes.set_is_write_once(request.is_write_once());
   if (request.has_allows_unlinked_writes())
     attributes.set_allows_unlinked_writes(request.allows_unlinked_writes());
+  if (request.has_allows_unlinked_writes() && !request.allows_unlinked_writes())
+    attributes.clear_owner_client_id();
   if (request.has_atime_ns()) attributes.set_atime_ns(request.atime_ns());
   if (request.has_mtime_ns()) attributes.set_mtime_ns(request.mtime_ns());
   if (request.sets_atime_to_now()) attributes.set_atime_ns(time_ns);

@@ -129,7 +129,7 @@ class ImmutableWorkload:
             return view | {"later_cells": read_cells()}
 
     def _use_unnamed_file(self, mount: Mount, tokens: list[int]) -> list[int]:
-        with mount.open_unnamed_file(self._tree_directory) as file:
+        with mount.open_unnamed_file(self._frame_directory) as file:
             file.write(encode_cells(UNNAMED_KEY, tokens, _CELL_BYTES))
             data = os.pread(file.fileno(), 2 * _CELL_COUNT * _CELL_BYTES, 0)
             return decode_cells(UNNAMED_KEY, data, _CELL_BYTES)

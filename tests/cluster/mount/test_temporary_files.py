@@ -68,3 +68,14 @@ def test_programs_that_unlink_their_temporary_files_work(shared_directories):
     options = {"env": os.environ | {"TMPDIR": directory}, "cwd": directory, "text": True}
     assert subprocess.check_output(["tac"], input="1\n2\n", **options) == "2\n1\n"
     assert subprocess.check_output([sys.executable, "-c", VACUUM_PROGRAM], **options) == "200000\n"
+
+
+def test_file_that_has_left_the_tree_is_fenced(shared_directories):
+    directory, moved_path = shared_directories[0] / "temporary", shared_directories[0] / "moved"
+    directory.mkdir()
+    os.setxattr(directory, "quorumfs.temporary_files", b"1")
+    with open_descriptor(directory / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        (directory / "file").rename(moved_path)
+        moved_path.unlink()
+        with expect_errno(errno.ESTALE):
+            os.write(descriptor, b"x")

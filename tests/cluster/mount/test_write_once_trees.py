@@ -96,6 +96,8 @@ def test_truncating_open_starts_a_generation_and_readers_keep_the_old_one(paths,
         with paths[0].open(mode) as file:
             file.write(b"the second")
         assert (local_reader.read(), remote_reader.read()) == (b"rst", b"first")
+        # With 0, a link(2) whose lookup precedes the recreation would give ENOENT.
+        assert os.fstat(local_reader.fileno()).st_nlink == 2
     assert paths[1].read_bytes() == link_path.read_bytes() == b"the second"
     assert paths[1].stat().st_mode & 0o7777 == 0o755
     wait_until(lambda: is_frozen(paths[1]))
@@ -103,10 +105,14 @@ def test_truncating_open_starts_a_generation_and_readers_keep_the_old_one(paths,
     assert paths[0].read_bytes() == b"" and not is_frozen(paths[0])
 
 
-def test_truncation_through_a_descriptor_path_keeps_the_contents(paths):
-    for flags in (os.O_RDONLY, os.O_PATH):
-        with open_descriptor(paths[0], flags) as descriptor, expect_errno(errno.EPERM):
-            os.open(f"/proc/self/fd/{descriptor}", os.O_WRONLY | os.O_TRUNC)
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_PATH])
+def test_truncation_through_a_descriptor_path_keeps_the_contents(paths, tmp_path, flags):
+    with open_descriptor(paths[0], flags) as descriptor:
+        (tmp_path / "alias").symlink_to(f"/proc/self/fd/{descriptor}")
+        paths[0].stat()
+        with expect_errno(errno.EPERM):
+            (tmp_path / "alias").write_bytes(b"")
+    assert paths[0].read_bytes() == b"first"
     assert paths[1].read_bytes() == b"first"
 
 
@@ -116,6 +122,7 @@ def test_concurrent_renders_of_one_frame_all_open_it(directories):
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
             os.write(descriptor, b"frame")
             os.close(descriptor)
+            os.close(os.open(path, os.O_RDWR))
 
     join_processes(*[start_process(render_repeatedly, directory / "frame")
                      for directory in directories * 2])

@@ -104,6 +104,24 @@ TEST_F(ImmutableFileTest, FailedWriteOfTheOnlyWriterPreventsTheFreeze) {
   EXPECT_FALSE(close_writer(*first));
 }
 
+TEST_F(ImmutableFileTest, TruncatingOpenWaitsForTheRepeatedReleaseOfTheLastClose) {
+  get_value(run(*first, first->set_attributes(file, {.is_write_once = true})));
+  WriterRegistry& writers = first->get_writer_registry();
+  open_for_writing(*first);
+  for (Duration outage = 9500ms; outage < 10500ms; outage += 50ms) {
+    get_value(append_text(*first, "old"));
+    block_requests_to_metadata("first");
+    writers.remove_writer(file);
+    simulator.run_for(outage);
+    simulator.unblock_all_links();
+    file = get_value(run(*first, first->create_file(kRootInodeId, "file", CreateMode::kTruncate,
+                                                    {.registers_writer = true})))
+               .handle;
+    // Otherwise that release could freeze the file after the next write.
+    ASSERT_FALSE(writers.has_pending_release(file));
+  }
+}
+
 TEST_F(ImmutableFileTest, CachedExtentsAreFetchedAgainAfterCompaction) {
   const InodeId directory_id = create_directory("/tree");
   create_files(directory_id, 2);
@@ -202,6 +220,9 @@ TEST_F(ImmutableFileTest, UnnamedFileBelongsToItsCreatorAndIsDeletedAfterItsClai
   get_value(append_text(*second, "own"));
   EXPECT_EQ(read_text(*second), "own");
   expect_consistency();
+  // A mount does this at the last close, which ends the charge to the quota.
+  get_value(run(*second, second->set_attributes(file, {.allows_unlinked_writes = false})));
+  EXPECT_TRUE(is_error(append_text(*second, "closed"), ErrorCode::kFileGone));
   claim.reset();
   simulator.run_for(2 * kUnclaimedFileRetention);
   EXPECT_TRUE(is_error(run(*second, second->get_attributes(file)), ErrorCode::kFileGone));
