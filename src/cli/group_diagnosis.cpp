@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <map>
+
 #include "admin/recovery/recovery_survey.h"
 #include "cluster/map_records.h"
 #include "raft/membership.h"
@@ -98,6 +100,47 @@ std::vector<std::string> diagnose_group(const ClusterView& view, GroupId group_i
     }
   }
   return faults;
+}
+
+std::vector<std::string> diagnose_slow_nodes(const proto::ClusterMap& map) {
+  std::vector<std::string> problems;
+  for (const proto::NodeRecord& node : map.nodes()) {
+    if (!node.is_slow() || node.state() != proto::NODE_STATE_UP) continue;
+    const auto group_count = std::ranges::count_if(
+        map.groups(), [&](const auto& group) { return is_group_member(group, node.node_id()); });
+    problems.push_back(
+        group_count == 0
+            ? fmt::format("{} stayed slow, and has been replaced as a voter", node.name())
+            : fmt::format("{} stayed slow, and is still a member of {} groups. Each needs another "
+                          "metadata node that keeps its spread over racks",
+                          node.name(), group_count));
+  }
+  return problems;
+}
+
+std::vector<std::string> diagnose_rack_layout(const proto::ClusterMap& map) {
+  constexpr int kRequiredCount = raft::get_cold_start_voter_count(kVoterCount);
+  constexpr int kMaxVotersPerRack = kVoterCount - kRequiredCount;
+  std::map<std::string, int> group_counts;
+  for (const proto::GroupRecord& group : map.groups()) {
+    std::map<std::string, int> voter_counts;
+    for (const NodeId node_id : group.member_ids()) {
+      const proto::NodeRecord* node = find_node_record(map, node_id);
+      if (node != nullptr && !node->rack().empty() && node_id != group.joining_node_id() &&
+          ++voter_counts[node->rack()] == kMaxVotersPerRack + 1) {
+        ++group_counts[node->rack()];
+      }
+    }
+  }
+  std::vector<std::string> warnings;
+  warnings.reserve(group_counts.size());
+  for (const auto& [rack, group_count] : group_counts) {
+    warnings.push_back(fmt::format(
+        "the cluster cannot restart without rack '{}': {} groups have over {} voters there, and a "
+        "cold start needs {} of {}. Spread the metadata nodes over at least 5 racks, two in each",
+        rack, group_count, kMaxVotersPerRack, kRequiredCount, kVoterCount));
+  }
+  return warnings;
 }
 
 }  // namespace quorumfs

@@ -14,4 +14,10 @@ namespace quorumfs {
 std::vector<std::string> diagnose_group(const ClusterView& view, GroupId group_id,
                                         const NodeObservations& observations);
 
+// Returns one problem for each running node that the controller has marked as slow.
+std::vector<std::string> diagnose_slow_nodes(const proto::ClusterMap& map);
+
+// Returns one warning for each rack without which a group has too few voters for a cold start.
+std::vector<std::string> diagnose_rack_layout(const proto::ClusterMap& map);
+
 }  // namespace quorumfs

@@ -62,7 +62,7 @@ Json describe_node(const proto::NodeRecord& node, const NodeObservation& observa
           {"version", describe_program_version(node.program_version())},
           {"state", get_node_state_name(node.state())},
           {"is_responding", observation.status.has_value()},
-          {"is_slow", observation.is_slow},
+          {"is_slow", observation.is_slow || (node.is_slow() && observation.status.has_value())},
           {"slow_causes", slow_causes},
           {"is_draining", node.is_draining()},
           {"is_in_maintenance", node.is_in_maintenance()},
@@ -332,6 +332,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"is_writable", space_problems.empty() && count_writable_nodes(nodes) >= kWriteQuorum &&
                           are_partitions_writable(cluster.view, observations)},
       {"problems", nullptr},
+      {"warnings", diagnose_rack_layout(*map)},
       {"experiments", describe_experiments(cluster, observations)},
       {"capacity", sum_capacity(nodes, space)},
       {"retention",
@@ -385,6 +386,8 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
     report["problems"].push_back(fmt::format(
         "the file with inode {} is blocked until the nodes of its write lease return", inode_id));
   }
+  for (const std::string& problem : diagnose_slow_nodes(*map))
+    report["problems"].push_back(problem);
   for (const std::string& problem : *identity_problems) report["problems"].push_back(problem);
   for (const proto::GroupRecord& group : map->groups()) {
     for (const std::string& fault : diagnose_group(cluster.view, group.group_id(), observations)) {

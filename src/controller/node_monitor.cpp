@@ -61,6 +61,7 @@ void NodeMonitor::observe_map(const proto::ClusterMap& map, TimePoint now) {
 void NodeMonitor::reset(TimePoint now) {
   reports_.clear();
   usage_tracker_ = {};
+  slow_node_detector_ = SlowNodeDetector(options_.slow_timeout);
   listening_time_ = 0s;
   previous_check_time_ = now;
 }
@@ -101,15 +102,28 @@ void NodeMonitor::forget_node(const proto::ClusterMap& map, NodeId node_id) {
   next_space_check_time_ = {};
 }
 
+void NodeMonitor::record_latencies(Duration duration) {
+  absl::btree_map<NodeId, Duration> latencies;
+  for (const auto& [node_id, report] : reports_) {
+    if (report.heartbeat.node().has_metadata_role() && find_recent_report(node_id) != nullptr)
+      latencies[node_id] = report.heartbeat.latency_ms() * 1ms;
+  }
+  slow_node_detector_.record_latencies(latencies, duration);
+}
+
 std::vector<proto::NodeRecord> NodeMonitor::check_nodes(const proto::ClusterMap& map,
                                                         TimePoint now) {
-  listening_time_ += std::min<Duration>(now - previous_check_time_, 2 * get_check_interval());
+  const Duration elapsed = std::min<Duration>(now - previous_check_time_, 2 * get_check_interval());
+  listening_time_ += elapsed;
+  record_latencies(elapsed);
   previous_check_time_ = now;
 
   std::vector<proto::NodeRecord> changed_records;
   for (const proto::NodeRecord& current : map.nodes()) {
     proto::NodeRecord derived = derive_record(map, current, now);
-    if (has_material_difference(current, derived)) changed_records.push_back(std::move(derived));
+    derived.set_is_slow(slow_node_detector_.is_slow(current));
+    if (has_material_difference(current, derived) || current.is_slow() != derived.is_slow())
+      changed_records.push_back(std::move(derived));
   }
   for (const auto& [node_id, report] : reports_) {
     if (find_node_record(map, node_id) == nullptr && find_recent_report(node_id) != nullptr &&

@@ -7,6 +7,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "controller/options.h"
+#include "controller/slow_node_detector.h"
 #include "controller/usage_tracker.h"
 #include "proto/controller.pb.h"
 
@@ -46,6 +47,7 @@ class NodeMonitor {
     Duration arrival_time{0};
   };
 
+  void record_latencies(Duration duration);
   const Report* find_recent_report(NodeId node_id) const;
   proto::NodeRecord derive_record(const proto::ClusterMap& map, const proto::NodeRecord& current,
                                   TimePoint now) const;
@@ -58,6 +60,7 @@ class NodeMonitor {
   Duration listening_time_{0};
   TimePoint previous_check_time_;
   UsageTracker usage_tracker_;
+  SlowNodeDetector slow_node_detector_{options_.slow_timeout};
   TimePoint next_space_check_time_;
 };
 

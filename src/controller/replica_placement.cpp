@@ -27,6 +27,11 @@ bool can_receive_replica(const proto::NodeRecord* node) {
          node->state() == proto::NODE_STATE_UP;
 }
 
+bool is_slow_node(const proto::ClusterMap& map, NodeId node_id) {
+  const proto::NodeRecord* node = find_node_record(map, node_id);
+  return node != nullptr && node->is_slow();
+}
+
 // A group without a majority cannot finish a move, so the limits on moves ignore it. It still gets
 // a new member, which a restore can use.
 bool has_majority(const proto::ClusterMap& map, const proto::GroupRecord& group) {
@@ -99,13 +104,30 @@ class ReplicaPlanner {
     return start_move(group, choose_target(group, 0), group.leaving_node_id());
   }
 
+  // A slow member still holds a copy, so it stays if its replacement would raise the largest number
+  // of members in one rack.
+  std::optional<proto::GroupRecord> plan_slow_member_move(const proto::GroupRecord& group) {
+    if (count_working_members(group) != kVoterCount) return std::nullopt;
+    for (const NodeId leaving_id : group.member_ids()) {
+      if (!is_slow_node(map_, leaving_id)) continue;
+      const proto::NodeRecord* target = choose_target(group, leaving_id);
+      if (target == nullptr || target->is_slow()) break;
+      int max_rack_count = 1;
+      for (const auto& [rack, count] : count_racks(group, 0))
+        max_rack_count = std::max(max_rack_count, count);
+      if (get_rack_count(count_racks(group, leaving_id), target) < max_rack_count)
+        return start_move(group, target, leaving_id);
+    }
+    return std::nullopt;
+  }
+
   // Each such move lowers the sum of squares of the rack counts, or keeps it and lowers that of the
   // replica counts, so balancing terminates.
   std::optional<proto::GroupRecord> plan_balancing(const proto::GroupRecord& group) {
     if (count_working_members(group) != kVoterCount) return std::nullopt;
     const NodeId leaving_id = choose_leaving_member(group);
     const proto::NodeRecord* target = choose_target(group, leaving_id);
-    if (target == nullptr) return std::nullopt;
+    if (target == nullptr || target->is_slow()) return std::nullopt;
     const RackCounts racks = count_racks(group, leaving_id);
     const std::pair target_cost(get_rack_count(racks, target), replica_counts_[target->node_id()]);
     const std::pair current_cost(get_rack_count(racks, find_node_record(map_, leaving_id)),
@@ -140,10 +162,11 @@ class ReplicaPlanner {
   const proto::NodeRecord* choose_target(const proto::GroupRecord& group, NodeId leaving_id) {
     const RackCounts racks = count_racks(group, leaving_id);
     const proto::NodeRecord* best_node = nullptr;
-    std::tuple<int, int, uint64_t> best_cost;
+    std::tuple<bool, int, int, uint64_t> best_cost;
     for (const proto::NodeRecord* node : candidates_) {
       if (is_group_member(group, node->node_id())) continue;
-      const std::tuple cost(get_rack_count(racks, node), replica_counts_[node->node_id()],
+      const std::tuple cost(node->is_slow(), get_rack_count(racks, node),
+                            replica_counts_[node->node_id()],
                             compute_tie_breaker(node->node_id(), group.group_id()));
       if (best_node == nullptr || cost < best_cost) {
         best_node = node;
@@ -252,7 +275,10 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
     }
     if (has_majority(map, group)) ++move_count;
     const NodeId joining_id = group.joining_node_id();
-    if (joining_id != 0 && (!can_keep_replica(find_node_record(map, joining_id)) ||
+    // A slow node may never catch up.
+    const bool is_needless = is_slow_node(map, joining_id) &&
+                             can_keep_replica(find_node_record(map, group.leaving_node_id()));
+    if (joining_id != 0 && (is_needless || !can_keep_replica(find_node_record(map, joining_id)) ||
                             unreachable_node_ids.contains(joining_id))) {
       proto::GroupRecord& abandoned = changes.emplace_back(group);
       abandoned.set_joining_node_id(0);
@@ -272,6 +298,7 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
     }
   };
   plan_moves(&ReplicaPlanner::plan_repair);
+  if (changes.empty()) plan_moves(&ReplicaPlanner::plan_slow_member_move);
   if (changes.empty() && options.is_balancing_enabled) plan_moves(&ReplicaPlanner::plan_balancing);
   return changes;
 }

@@ -23,7 +23,7 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
 
 // Returns the group records that start or abandon a change of voters. Replicas leave dead, removed
 // and draining nodes first, the groups with the fewest working members before others. After that,
-// and only while all members of a group are up, one of them moves to improve the spread.
+// and only while all members of a group are up, one moves off a slow node or to improve the spread.
 // No move to one of `unreachable_node_ids` starts or continues.
 std::vector<proto::GroupRecord> plan_replica_moves(
     const proto::ClusterMap& map, const ControllerOptions& options,

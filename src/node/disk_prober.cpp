@@ -3,18 +3,17 @@
 #include <cstring>
 
 namespace quorumfs {
+namespace {
+constexpr Duration kSampleInterval = 10s;
+}  // namespace
 
 DiskProber::DiskProber(Runtime& runtime, const std::vector<Disk*>& disks)
-    : runtime_(runtime), scope_(runtime) {
+    : runtime_(runtime), next_sample_time_(runtime.get_time() + kSampleInterval), scope_(runtime) {
   for (Disk* disk : disks) probes_.push_back({disk});
 }
 
 Task<std::vector<proto::DiskStatus>> DiskProber::probe_disks(Deadline deadline) {
-  for (Probe& probe : probes_) {
-    if (probe.start_time) continue;
-    probe.start_time = runtime_.get_time();
-    scope_.spawn(run_probe(probe));
-  }
+  for (Probe& probe : probes_) start_probe(probe);
   co_await scope_.join(deadline);
   std::vector<proto::DiskStatus> statuses;
   for (const Probe& probe : probes_) {
@@ -44,6 +43,23 @@ Task<std::vector<Disk*>> DiskProber::find_hung_disks(Deadline deadline) {
   co_await probe_disks(deadline);
   if (!list_busy_disks().empty()) co_await runtime_.sleep_until(deadline);
   co_return list_busy_disks();
+}
+
+Duration DiskProber::sample_first_disk() {
+  Probe& probe = probes_.front();
+  const TimePoint now = runtime_.get_time();
+  if (now >= next_sample_time_) {
+    next_sample_time_ = now + kSampleInterval;
+    start_probe(probe);
+  }
+  return std::max(from_seconds(probe.status.latency_seconds()),
+                  now - probe.start_time.value_or(now));
+}
+
+void DiskProber::start_probe(Probe& probe) {
+  if (probe.start_time) return;
+  probe.start_time = runtime_.get_time();
+  scope_.spawn(run_probe(probe));
 }
 
 Task<void> DiskProber::run_probe(Probe& probe) {

@@ -18,6 +18,9 @@ class DiskProber {
   Task<std::vector<proto::DiskStatus>> probe_disks(Deadline deadline);
   // Returns the disks on which a probe, or the oldest operation, has not ended by `deadline`.
   Task<std::vector<Disk*>> find_hung_disks(Deadline deadline);
+  // Returns the duration of the first disk's last probe, or of its running one if that is longer.
+  // Starts a probe every 10 s.
+  Duration sample_first_disk();
 
  private:
   struct Probe {
@@ -28,11 +31,13 @@ class DiskProber {
     proto::DiskStatus status;
   };
 
+  void start_probe(Probe& probe);
   Task<void> run_probe(Probe& probe);
   Task<Result<void>> write_block(Probe& probe);
 
   Runtime& runtime_;
   std::vector<Probe> probes_;
+  TimePoint next_sample_time_;
   TaskScope scope_;
 };
 

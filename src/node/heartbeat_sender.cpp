@@ -48,8 +48,11 @@ Task<void> HeartbeatSender::send_heartbeat(proto::HeartbeatRequest request, Dead
   request.set_cluster_id(view_.get_map()->cluster_id());
   request.set_clone_process(clone_process_);
   request.set_known_map_version(view_.get_map()->version());
+  request.set_latency_ms(request.latency_ms() + last_duration_ / 1ms);
+  const TimePoint start_time = runtime_.get_time();
   Result<proto::ClusterMapUpdate> update = co_await group_client_.call(
       kControllerGroupId, kHeartbeat, std::move(request), deadline, {.is_read_only = true});
+  last_duration_ = runtime_.get_time() - start_time;
   view_.set_confirmed(update.has_value());
   if (has_error(update, ErrorCode::kUnavailable) || has_error(update, ErrorCode::kOverloaded)) {
     co_return view_.request_refresh();

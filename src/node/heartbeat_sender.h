@@ -12,7 +12,7 @@ namespace quorumfs {
 // Reports a node to the controller periodically, from the first cluster map on.
 class HeartbeatSender {
  public:
-  // Fills in `node`, `usage` and `start_id`.
+  // Fills in `node`, `usage`, `start_id` and the disk's part of `latency_ms`.
   using ReportFunction = std::function<proto::HeartbeatRequest()>;
 
   // `stop_roles` is called once if this process is a clone. Later heartbeats only report that.
@@ -40,6 +40,7 @@ class HeartbeatSender {
   std::string refusal_;
   std::string clone_process_;
   TimePoint confirmation_expiry_;
+  Duration last_duration_{0};
   TaskScope scope_;
 };
 

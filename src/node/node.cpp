@@ -110,6 +110,8 @@ Task<Result<void>> Node::start_roles() {
       [this] {
         proto::HeartbeatRequest heartbeat = create_report();
         if (metadata_) metadata_->get_maintenance_service().add_partition_debts(heartbeat);
+        if (has_working_replicas())
+          heartbeat.set_latency_ms(disk_prober_.sample_first_disk() / 1ms);
         return heartbeat;
       },
       [this] { stop_roles(); });

@@ -88,9 +88,9 @@ void print_summary(const Json& report) {
        {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
 }
 
-void print_problems(const Json& problems, bool shows_all) {
+void print_problems(std::string_view heading, const Json& problems, bool shows_all) {
   if (problems.empty()) return;
-  fmt::print("\nProblems\n");
+  fmt::print("\n{}\n", heading);
   const size_t count = shows_all ? problems.size() : std::min(problems.size(), kMaxProblemCount);
   for (size_t i = 0; i < count; ++i) fmt::print("  {}\n", format_cell(problems[i]));
   if (count < problems.size()) fmt::print("  and {} more; see --all\n", problems.size() - count);
@@ -156,7 +156,8 @@ class StatusCommand final : public ClusterCommand {
       co_return {};
     }
     print_summary(report);
-    print_problems(report["problems"], shows_all_);
+    print_problems("Problems", report["problems"], shows_all_);
+    print_problems("Warnings", report["warnings"], shows_all_);
     print_experiments(report["experiments"]);
     print_retained_backups(report["retention"], shows_all_);
     print_nodes(report["nodes"], shows_all_);

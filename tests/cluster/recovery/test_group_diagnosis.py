@@ -4,6 +4,8 @@ import contextlib
 import re
 import shutil
 
+import pytest
+
 from administration import assert_files_equal, is_healthy, run_node, write_tree
 from local_cluster import wait_until
 
@@ -99,3 +101,23 @@ def test_status_reports_changes_lost_between_two_starts_from_the_same_disks(
         shutil.rmtree(cluster.directory / f"node.{index}/replication")
     cluster.start()
     assert cluster.run_command("ls", "/").stdout.split() == [str(index) for index in range(8)]
+
+
+def test_status_names_a_slow_node_that_was_replaced_as_a_voter(start_cluster):
+    cluster = start_cluster(mount_count=0, arguments=["--partitions", 1],
+                            settings={"controller.slow_timeout_ms": 5000})
+    name = cluster.get_report("status")["partitions"][0]["members"][0]
+    cluster.run_command("fault", name.removeprefix("node."), "--disk-delay-ms", 5000)
+    expected = f"{name} stayed slow, and has been replaced as a voter"
+    wait_until(lambda: expected in cluster.get_report("status")["problems"], timeout=120)
+    members = cluster.get_report("status")["partitions"][0]["members"]
+    assert name not in members and len(members) >= 9
+    cluster.run_command("fault", name.removeprefix("node."), "--disk-delay-ms", 0)
+
+
+@pytest.mark.parametrize("rack_count", [4, 5])
+def test_status_warns_of_a_rack_that_a_restart_needs(start_cluster, rack_count):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--racks", rack_count])
+    warnings = cluster.get_report("status")["warnings"]
+    assert bool(warnings) == (rack_count == 4)
+    assert all(text.startswith("the cluster cannot restart without rack") for text in warnings)

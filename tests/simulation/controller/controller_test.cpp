@@ -206,5 +206,34 @@ TEST_P(ControllerTest, RandomCrashesDuringReplicaMovesConverge) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ControllerTest, testing::ValuesIn(get_test_seeds(2)));
 
+TEST_P(ControllerTest, NodesThatStaySlowAreReplacedAndReturnOnceTheyAreFast) {
+  const auto count_replicas = [&](int index) {
+    return std::ranges::count_if(get_map().groups(), [&](const proto::GroupRecord& group) {
+      EXPECT_GE(group.member_ids_size(), kVoterCount);
+      return is_group_member(group, node_ids_[index]);
+    });
+  };
+  cluster_.get_host(0).get_disk().set_injected_delay(5s);
+  cluster_.get_host(1).set_network_delay(200ms);
+  simulator_.run_for(50s);
+  EXPECT_GT(std::min(count_replicas(0), count_replicas(1)), 0);
+  EXPECT_TRUE(
+      simulator_.run_until([&] { return count_replicas(0) + count_replicas(1) == 0; }, 1min));
+  EXPECT_TRUE(wait_until_groups_are_whole());
+
+  cluster_.get_host(0).get_disk().set_injected_delay(0s);
+  simulator_.run_for(6min);
+  EXPECT_GT(count_replicas(0), 0);
+  EXPECT_EQ(count_replicas(1), 0);
+}
+
+TEST_P(ControllerTest, NoNodeIsMarkedWhileManyAreSlow) {
+  for (const int slow_count : {8, 16}) {
+    for (int i = 0; i < slow_count; ++i) cluster_.get_host(i).get_disk().set_injected_delay(100ms);
+    simulator_.run_for(90s);
+    EXPECT_EQ(std::ranges::count_if(get_map().nodes(), &proto::NodeRecord::is_slow), 0);
+  }
+}
+
 }  // namespace
 }  // namespace quorumfs

@@ -57,6 +57,29 @@ TEST(ReplicaPlacementTest, GroupWithoutMembersGetsAnotherNodeAfterLosingTheJoini
   EXPECT_EQ(joining_node->state(), proto::NODE_STATE_UP);
 }
 
+TEST(ReplicaPlacementTest, SlowNodeLosesItsReplicasWithoutCrowdingARack) {
+  proto::ClusterMap map = make_test_map(18, 16, 9);
+  get_mutable_node(map, 1).set_is_slow(true);
+  run_moves(map);
+  EXPECT_EQ(count_replicas(map, 1), 0);
+  // The only other node of that rack.
+  EXPECT_EQ(count_replicas(map, 10), map.groups_size());
+  get_mutable_node(map, 10).set_is_slow(true);
+  EXPECT_EQ(run_moves(map), 0);
+}
+
+TEST(ReplicaPlacementTest, SlowNodeReplacesADeadOneIfNoOtherCan) {
+  proto::ClusterMap map = make_test_map(14);
+  get_mutable_node(map, 1).set_is_slow(true);
+  for (NodeId node_id = 2; node_id <= 6; ++node_id) {
+    run_moves(map);
+    EXPECT_EQ(count_replicas(map, 1), 0);
+    get_mutable_node(map, node_id).set_state(proto::NODE_STATE_DEAD);
+  }
+  run_moves(map);
+  EXPECT_EQ(count_replicas(map, 1), map.groups_size());
+}
+
 TEST(ReplicaPlacementTest, InitialMapIsSpreadAndNeedsNoMoves) {
   for (const auto& [node_count, rack_count, max_per_rack] :
        {std::tuple{14, 0, 9}, {18, 3, 3}, {50, 5, 2}, {1000, 40, 1}}) {
