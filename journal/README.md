@@ -30,6 +30,7 @@ The options for a design, their measurements, and the choice.
 - [Pacing the storage journal](decisions/journal-pacing.md)
 - [Large transfers and small-file reads](decisions/large-transfers.md)
 - [The pipeline of a large write](decisions/large-write-pipeline.md)
+- [Followers take over from a slow leader](decisions/leader-takeover.md)
 - [Removal of write leases and of read leases on files](decisions/lease-removal.md)
 - [Checking locks in the log](decisions/lock-fencing.md)
 - [Two rules for mapped pages](decisions/mapped-pages.md)
@@ -46,6 +47,7 @@ The options for a design, their measurements, and the choice.
 - [Nodes that are not what they claim](decisions/node-identity.md)
 - [How a node uses its cores](decisions/node-threads.md)
 - [Keeping deleted files for their readers](decisions/open-file-claims.md)
+- [Three outages that the invariants require](decisions/outages-that-the-invariants-require.md)
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
 - [Keeping repair from spreading corruption](decisions/parity-verification.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
@@ -64,6 +66,7 @@ The options for a design, their measurements, and the choice.
 - [The controller resumes an interrupted namespace repair](decisions/resuming-the-namespace-repair.md)
 - [A backup retains only the segments that it refers to](decisions/retention-scopes.md)
 - [Runtime, cancellation and RPC](decisions/runtime-and-rpc.md)
+- [Replacing voters that stay slow, and balancing leaders by load](decisions/slow-voter-replacement.md)
 - [The small-write path](decisions/small-write-path.md)
 - [Large shards: journal and copy, or write once](decisions/storage-large-shards.md)
 - [Storage layout: write-once pages, partial blocks in the index](decisions/storage-layout.md)

@@ -1,5 +1,7 @@
 # Replacing a slow leader
 
+The [takeover](leader-takeover.md) has since replaced the short timeout and the rule for a slow network.
+
 ## Problem
 
 A shard quorum masks slow storage nodes, but every commit of a partition passes through its leader. A leader that
