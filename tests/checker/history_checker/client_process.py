@@ -116,7 +116,9 @@ def _run_threads(
     writer: HistoryWriter, stop_event: threading.Event, functions: dict[str, Callable[[], None]]
 ) -> NoReturn:
     threads = [start_thread(name, function) for name, function in functions.items()]
-    stop_event.wait()
+    # After SIGCONT, another thread can receive SIGTERM, which does not end a wait without timeout.
+    while not stop_event.wait(timeout=1):
+        pass
     deadline = time.monotonic() + HANG_TIMEOUT_SECONDS
     for thread in threads:
         thread.join(max(0, deadline - time.monotonic()))
