@@ -31,7 +31,7 @@ These variants ran with batched probes. Each of the last three passes seed 1, bu
 Those runs, and the count of 90, started the checks with `spawn`, outside the queue's time slice. Seed 1 then had one refusal with the unchanged window.
 The fix uses `spawn_immediately`, which charges the slice. Seed 1 passes with it, but the failing share is the same, so that seed has little margin.
 
-**What remained** is closed in [a later entry](../decisions/bursts-and-backoff.md). The 48 logs land on 4 partitions at random, so 90% of the cluster's rate can saturate one leader.
+**What remained** is continued in [a later entry](../decisions/bursts-and-backoff.md). The 48 logs land on 4 partitions at random, so 90% of the cluster's rate can saturate one leader.
 In all 9 failing seeds of the first variant, the busiest leader committed 232 to 248 writes/s for 5 s, which is its capacity, and the least busy 85 to 177.
 Seeds 7 and 19 have hundreds of refusals in every variant.
 

@@ -9,7 +9,7 @@ All figures are from the simulator.
 | Hardware | Cause | Change |
 |---|---|---|
 | Storage processors, disks | Frames are 3% of the writes and 58% of the bytes, so the byte rate reached the capacity for seconds. The latency was then 0.4 to 0.5 s. A client with several frames at once exceeded its window, which follows its past rate. A frame waited for one round trip, and was sent with too little time, or never | A short backlog is sent beyond the limit while it can still finish |
-| Metadata processors | The test put 48 logs on 4 partitions at random, which [saturates one leader](../bugs/unbatched-segment-probes.md) for the whole run. No admission rule can accept that load | On that hardware, this test puts its files on the partitions in turn |
+| Metadata processors | The test put 48 logs on 4 partitions at random, which [saturates one leader](../bugs/unbatched-segment-probes.md) for the whole run. No admission rule can accept that load | On that hardware, this test puts its files on the partitions in turn. The old workload is the test of `unequal-partition-load` |
 
 The test allows no refusal again. With bursts of twice the limit, 1 of 48 runs still failed: two frames exceeded a small window, one was
 predicted to be late, and that halved the target latency. A burst may therefore also hold two writes of its own size. Then 1 of 45 runs failed in the same way,

@@ -138,6 +138,17 @@ TEST_P(FailoverTest, PausedLeaderInAnOverloadStarvesNoClient) {
   expect_answers_without_starvation(run_overload_with_failures(/*kills_nodes=*/false));
 }
 
+// Unlike StepOfNewClientsToNinetyPercentFailsNoWrite, it puts each file in a random directory.
+TEST(UnequalPartitionsTest, StepToNinetyPercentOfTheTotalCapacityFailsNoWrite) {
+  constexpr double kSustainedRate = 850;
+  LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
+  load.start_night(load.add_clients(kClientCount), 0.9 * kSustainedRate, 6s);
+  const LoadSummary summary = load.run_for(8s);
+  expect_definite_answers(summary);
+  EXPECT_GT(summary.writes_per_second, 0.5 * kSustainedRate) << summary;
+  check_intermittent_issue(summary.error_count == 0, "one partition exceeds its capacity", summary);
+}
+
 // The load of the clients' searches for a route to a late leader must not keep that leader late.
 TEST(ManyClientsTest, OverloadedLeadersRecoverOnceTheLoadFalls) {
   LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
