@@ -1,4 +1,6 @@
 // Client's operations that change the namespace or an inode's attributes.
+#include <absl/cleanup/cleanup.h>
+
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
 
@@ -93,8 +95,15 @@ Task<Result<void>> discard_response(Task<Result<proto::MutationResponse>> mutati
 
 Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
+  const InodeId changed_id = request.set_attributes().inode_id();
+  bool may_be_directory = true;
+  if (changed_id != 0) cache.start_attribute_change(changed_id);
+  const absl::Cleanup end_change = [&] {
+    if (changed_id != 0) cache.end_attribute_change(changed_id, may_be_directory);
+  };
   Result<proto::MutationResponse> response =
       co_await lock_manager.send_mutation(request, get_operation_deadline(), {});
+  may_be_directory = !response || S_ISDIR(response->attributes().mode());
   if (response) {
     update_parent_directories(cache, request, *response);
     record_ended_generations(writer.get_gone_files(), *response);

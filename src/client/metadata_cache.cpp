@@ -117,6 +117,17 @@ void MetadataCache::erase_directory_attributes(InodeId directory_id) {
   }
 }
 
+void MetadataCache::start_attribute_change(InodeId inode_id) {
+  changing_inode_ids_.insert(inode_id);
+  if (CachedInode* inode = find_inode(get_inode_partition(inode_id), inode_id))
+    inode->attributes.reset();
+}
+
+void MetadataCache::end_attribute_change(InodeId inode_id, bool may_be_directory) {
+  changing_inode_ids_.erase(changing_inode_ids_.find(inode_id));
+  if (may_be_directory) erase_directory_attributes(inode_id);
+}
+
 void MetadataCache::insert_response(const Ticket& ticket, const proto::LookupRequest& request,
                                     const proto::LookupResponse& response) {
   const proto::ReadLeaseStatus& status = response.read_leases();
@@ -152,7 +163,10 @@ MetadataCache::CachedInode* MetadataCache::insert_inode(const proto::ReadLeaseSt
 void MetadataCache::insert_attributes(const Ticket& ticket, const proto::ReadLeaseStatus& status,
                                       const proto::InodeAttributes& attributes) {
   CachedInode* inode = insert_inode(status, attributes.inode_id());
-  if (inode == nullptr || ticket.directory_change_count != directory_change_count_) return;
+  if (inode == nullptr || ticket.directory_change_count != directory_change_count_ ||
+      changing_inode_ids_.contains(attributes.inode_id())) {
+    return;
+  }
   const auto previous = std::exchange(inode->attributes, to_file_attributes(attributes));
   inode->attribute_expiry_time =
       std::min(leases_.get_expiry_time(status.partition_id(), kUnconfirmed),

@@ -10,7 +10,8 @@
 namespace quorumfs {
 
 // The directories on which a client has read leases, and their entries. Leaders recall them before
-// every change, also before one by this client. It returns values only while their leases last.
+// every change, except for start_attribute_change(). It returns values only while their leases
+// last.
 class MetadataCache {
  public:
   MetadataCache(RpcClient& rpc_client, SessionSet& session_set, const ClusterView& cluster_view,
@@ -52,6 +53,9 @@ class MetadataCache {
   // client has changed its entries.
   void set_modification_time(InodeId directory_id, int64_t time_ns);
   void erase_directory_attributes(InodeId directory_id);
+  // These two enclose each SetAttributes of this client, for which its lease may not be recalled.
+  void start_attribute_change(InodeId inode_id);
+  void end_attribute_change(InodeId inode_id, bool may_be_directory);
 
   // Ends all present and future leases.
   void release_leases() { leases_.release_leases(); }
@@ -101,6 +105,7 @@ class MetadataCache {
   // An estimate, since the cache was last emptied.
   size_t inserted_bytes_ = 0;
   uint64_t directory_change_count_ = 0;
+  absl::btree_multiset<InodeId> changing_inode_ids_;
   ReadLeaseSet leases_;
 };
 

@@ -214,14 +214,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
       turn =
           co_await move_queue.wait_for_move_lock(partition_, command, deadline - kLockWaitMargin);
     }
-    co_await partition_.recall_read_leases(command, deadline);
-    complete_command(command, targets);
-    std::string encoded_command = encode_partition_command(command);
-    const int removal_count =
-        mutation.has_remove_entry() ? 1 : mutation.remove_entries().names_size();
-    Result<std::string> applied = co_await (
-        removal_count > 0 ? propose_removal(std::move(encoded_command), removal_count, deadline)
-                          : replica_.propose(std::move(encoded_command), deadline));
+    Result<std::string> applied = co_await propose_attempt(command, targets, deadline);
     turn.reset();
     if (!applied) {
       if (may_be_pending) applied.error().code = ErrorCode::kOutcomeUnknown;
@@ -257,6 +250,29 @@ Task<Result<proto::MutationResponse>> MutationHandler::propose_mutation(
     }
     co_await runtime_.sleep_until(retry_time);
   }
+}
+
+Task<Result<std::string>> MutationHandler::propose_attempt(proto::PartitionCommand& command,
+                                                           const MutationTargets& targets,
+                                                           Deadline deadline) {
+  const proto::MutationRequest& mutation = command.mutation();
+  PartitionLeader* leader = partition_.find_leader();
+  const InodeId inode_id = mutation.set_attributes().inode_id();
+  command.set_keeps_read_leases(
+      mutation.has_set_attributes() && leader != nullptr &&
+      leader->get_read_lease_grantor().is_only_holder(inode_id, mutation.session().client_id()));
+  if (!command.keeps_read_leases()) co_await partition_.recall_read_leases(command, deadline);
+  complete_command(command, targets);
+  std::string encoded_command = encode_partition_command(command);
+  if (command.keeps_read_leases()) {
+    co_return co_await leader->get_read_lease_grantor().propose_holder_change(
+        inode_id, std::move(encoded_command), deadline);
+  }
+  const int removal_count =
+      mutation.has_remove_entry() ? 1 : mutation.remove_entries().names_size();
+  co_return co_await (removal_count > 0
+                          ? propose_removal(std::move(encoded_command), removal_count, deadline)
+                          : replica_.propose(std::move(encoded_command), deadline));
 }
 
 void MutationHandler::complete_command(proto::PartitionCommand& command,

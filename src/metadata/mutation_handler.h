@@ -42,6 +42,9 @@ class MutationHandler {
                                                             Deadline deadline);
   Task<Result<proto::MutationResponse>> propose_mutation(proto::PartitionCommand& command,
                                                          Deadline deadline);
+  // Ends the read leases that conflict with `command`, and proposes it once.
+  Task<Result<std::string>> propose_attempt(proto::PartitionCommand& command,
+                                            const MutationTargets& targets, Deadline deadline);
   // Sets the fields that the leader decides anew for each attempt.
   void complete_command(proto::PartitionCommand& command, const MutationTargets& targets);
   // Like Replica::propose(), behind the RemovalThrottle.

@@ -31,6 +31,12 @@ inline bool is_status_by_descriptor(const SystemCall& call) {
          (call.number == SYS_statx && (call.arguments[2] & AT_EMPTY_PATH) != 0);
 }
 
+inline bool is_owner_change_by_descriptor(const SystemCall& call) {
+  // An id of -1 stays unchanged.
+  return call.number == SYS_fchown &&
+         static_cast<uint32_t>(call.arguments[1] & call.arguments[2]) != UINT32_MAX;
+}
+
 // Returns whether `call` changes the mode, owner or times of a file that it looks up.
 inline bool is_change_by_path(const SystemCall& call) {
   switch (call.number) {

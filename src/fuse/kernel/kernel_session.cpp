@@ -177,6 +177,8 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kDirectIoAllowMmapFlag;
     const auto& offer = *reinterpret_cast<const fuse_init_in*>(&self.get_request_header() + 1);
+    // libfuse 3.14 does not pass this capability on.
+    reply.flags |= offer.flags & FUSE_PARALLEL_DIROPS;
     if (offer.flags & FUSE_INIT_EXT) reply.flags2 |= offer.flags2 & kHasSyncfsFlag;
     reply.max_write = self.max_write_bytes_;
     // An unaligned buffer spans one more page. The kernel lowers this to its limit.

@@ -67,7 +67,8 @@ NodeSelector::Selection NodeSelector::select_new_node(const Lookup& lookup) {
   MountNode& node = *nodes_.add_node(lookup.attributes);
   ++node.lookup_count;
   nodes_.set_entry(node, lookup.entry);
-  return record_selection(lookup, {node.node_id});
+  // A change through the known node could not invalidate an inode that the kernel still lacks.
+  return record_selection(lookup, {.node_id = node.node_id, .is_cacheable = !known_node});
 }
 
 NodeSelector::Selection NodeSelector::offer_move(const Lookup& lookup, MountNode& directory) {

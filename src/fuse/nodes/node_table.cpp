@@ -96,6 +96,16 @@ std::shared_ptr<MountNode> NodeTable::find_node_at_entry(EntryKey entry) const {
   return found == node_ids_by_entry_.end() ? nullptr : get_node(found->second);
 }
 
+std::vector<fuse_ino_t> NodeTable::list_node_ids(const MountNode& directory) const {
+  std::vector<fuse_ino_t> node_ids{directory.node_id};
+  if (const auto found = nodes_by_handle_.find(directory.handle); found != nodes_by_handle_.end()) {
+    for (const std::shared_ptr<MountNode>& node : found->second) {
+      if (node.get() != &directory) node_ids.push_back(node->node_id);
+    }
+  }
+  return node_ids;
+}
+
 std::optional<EntryKey> NodeTable::find_alias_entry(fuse_ino_t node_id) const {
   const auto found = alias_entries_.find(node_id);
   return found == alias_entries_.end() ? std::nullopt : std::optional(found->second);

@@ -104,6 +104,8 @@ class NodeTable {
   std::shared_ptr<MountNode> find_node_by_id(fuse_ino_t node_id) const;
   std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
   std::vector<std::shared_ptr<MountNode>> list_attached_nodes() const;
+  // Returns the ids of `directory` and of the other nodes of its inode.
+  std::vector<fuse_ino_t> list_node_ids(const MountNode& directory) const;
   std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
   // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
   bool is_within(fuse_ino_t node_id, const MountNode& directory) const;

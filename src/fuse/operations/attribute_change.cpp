@@ -38,7 +38,14 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
   // The kernel sends such a mode for any writer, before a copy or fallocate.
   const bool may_precede_write =
       node.open_count > 0 && changes.mode && only_clears_set_id_bits(node.mode, *changes.mode);
-  Client& client = request.get_context().client;
+  MountContext& context = request.get_context();
+  // This mount may keep its lease, so no recall ends the kernel's cache.
+  if (S_ISDIR(node.mode)) {
+    for (const fuse_ino_t node_id : context.nodes.list_node_ids(node)) {
+      context.session.discard_earlier_attribute_replies(node_id);
+    }
+  }
+  Client& client = context.client;
   Result<FileAttributes> attributes = co_await client.set_attributes(handle, changes);
   if (!may_precede_write || !has_error(attributes, ErrorCode::kNotPermitted)) co_return attributes;
   co_return co_await client.set_attributes(handle, {.clears_set_id_bits = true});

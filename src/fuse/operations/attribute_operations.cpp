@@ -59,6 +59,15 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
       has_latest_size()) {
     co_return node.kernel_attributes.get_latest();
   }
+  // The kernel only needs the set-id bits, which the partition clears itself.
+  if (request.get_caller().uid == 0 && node.writer_count > 0 &&
+      context.options.attribute_timeout == 0s &&
+      is_owner_change_by_descriptor(
+          co_await context.caller_inspector.read_system_call(thread_id))) {
+    FileAttributes attributes = node.kernel_attributes.get_latest();
+    attributes.size = node.kernel_attributes.get_expected_size();
+    co_return attributes;
+  }
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);

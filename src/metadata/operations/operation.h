@@ -16,6 +16,8 @@ struct Mutation {
   const proto::Principal& principal;
   int64_t time_ns = 0;
   LogRevision log_revision = LogRevision::kCurrent;
+  // See PartitionCommand.
+  bool keeps_read_leases = false;
 };
 
 struct EntryName {

@@ -51,6 +51,7 @@ ReadLeaseGrantor::~ReadLeaseGrantor() {
   tasks_.cancel_all();
   if (proposed_addition_) proposed_addition_->finished.set();
   if (next_addition_) next_addition_->finished.set();
+  for (const auto& [inode_id, change] : holder_changes_) change->finished.set();
   partition_.get_read_lease_queue().notify_all();
 }
 
@@ -70,7 +71,8 @@ bool ReadLeaseGrantor::may_grant(const LeaseCandidate& candidate) const {
   const auto backoff = backoff_end_times_.find(candidate.inode_id);
   return (inode == inodes_.end() || inode->second.state == LeasedInode::State::kGranting) &&
          (backoff == backoff_end_times_.end() || backoff->second <= runtime_.get_time()) &&
-         directory_lease_duration_ > 0s && lease_count_ < kMaxLeaseCount;
+         !holder_changes_.contains(candidate.inode_id) && directory_lease_duration_ > 0s &&
+         lease_count_ < kMaxLeaseCount;
 }
 
 bool ReadLeaseGrantor::is_grantable(const LeaseCandidate& candidate) const {
@@ -185,6 +187,36 @@ bool ReadLeaseGrantor::recall_leases(InodeId inode_id) {
     tasks_.spawn(wait_for_holders(inode_id, std::chrono::milliseconds(record->second)));
   }
   return inode.state == LeasedInode::State::kRemoving;
+}
+
+bool ReadLeaseGrantor::is_only_holder(InodeId inode_id, uint64_t client_id) const {
+  const auto record = get_table().get_inodes().find(inode_id);
+  const auto inode = inodes_.find(inode_id);
+  return record != get_table().get_inodes().end() && inode != inodes_.end() &&
+         inode->second.state == LeasedInode::State::kGranting &&
+         inode->second.client_ids.size() == inode->second.client_ids.count(client_id) &&
+         runtime_.get_time() >= start_time_ + std::chrono::milliseconds(record->second);
+}
+
+Task<Result<std::string>> ReadLeaseGrantor::propose_holder_change(InodeId inode_id,
+                                                                  std::string command,
+                                                                  Deadline deadline) {
+  const auto change = std::make_shared<HolderChange>();
+  // The end of the term cancels this task, so no later term appends the command.
+  tasks_.spawn(
+      run_holder_change(holder_changes_.emplace(inode_id, change), std::move(command), deadline));
+  co_await change->finished.wait();
+  co_return std::move(change->result);
+}
+
+Task<void> ReadLeaseGrantor::run_holder_change(HolderChanges::iterator position,
+                                               std::string command, Deadline deadline) {
+  const auto [inode_id, change] = *position;
+  change->result = co_await replica_.propose(std::move(command), deadline);
+  // The command may still apply, but not after the inode's removal from the table.
+  if (has_error(change->result, ErrorCode::kOutcomeUnknown)) recall_leases(inode_id);
+  holder_changes_.erase(position);
+  change->finished.set();
 }
 
 Task<void> ReadLeaseGrantor::wait_for_holders(InodeId inode_id, Duration lease_duration) {

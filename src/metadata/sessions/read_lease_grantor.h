@@ -52,6 +52,12 @@ class ReadLeaseGrantor {
   // Starts to end the inode's leases, if it has any. Returns true if a command that is proposed now
   // follows their end. Partition::get_read_lease_queue() is notified when that may have changed.
   bool recall_leases(InodeId inode_id);
+  // Returns whether the inode is in the table, and no other client can have a lease on it.
+  bool is_only_holder(InodeId inode_id, uint64_t client_id) const;
+  // Like Replica::propose(), for a command with `keeps_read_leases`. Requires is_only_holder().
+  // The inode gets no lease while the command may still apply. The task may outlive the grantor.
+  Task<Result<std::string>> propose_holder_change(InodeId inode_id, std::string command,
+                                                  Deadline deadline);
 
  private:
   struct LeasedInode {
@@ -69,6 +75,12 @@ class ReadLeaseGrantor {
     Event finished;
   };
 
+  struct HolderChange {
+    Result<std::string> result = make_error(ErrorCode::kOutcomeUnknown, "the term has ended");
+    Event finished;
+  };
+  using HolderChanges = std::multimap<InodeId, std::shared_ptr<HolderChange>>;
+
   const ReadLeaseTable& get_table() const { return partition_.get_tables().read_leases; }
   // Returns the fraction of the memory limits that is in use.
   double get_utilization() const;
@@ -82,6 +94,8 @@ class ReadLeaseGrantor {
 
   static Task<bool> wait_for_addition(std::shared_ptr<Addition> addition, Deadline deadline);
   Task<void> propose_additions();
+  Task<void> run_holder_change(HolderChanges::iterator position, std::string command,
+                               Deadline deadline);
   Task<void> wait_for_holders(InodeId inode_id, Duration lease_duration);
   Task<void> propose_removals();
   Task<void> expire_unused_state();
@@ -105,6 +119,7 @@ class ReadLeaseGrantor {
   size_t lease_count_ = 0;
   absl::flat_hash_map<uint64_t, InodeId> inode_ids_by_entry_hash_;
   absl::flat_hash_map<InodeId, TimePoint> backoff_end_times_;
+  HolderChanges holder_changes_;
   // One addition is in the log at a time, so that batches grow with the load.
   std::shared_ptr<Addition> proposed_addition_;
   std::shared_ptr<Addition> next_addition_;

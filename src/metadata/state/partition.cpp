@@ -262,6 +262,7 @@ std::string Partition::begin_transaction(const Command& command) {
   *transaction.mutable_request() = command.mutation();
   set_log_revision(transaction, state_->tables.log_revision);
   if (command.has_principal()) *transaction.mutable_principal() = command.principal();
+  transaction.set_keeps_read_leases(command.keeps_read_leases());
   transaction.set_time_ns(command.time_ns());
   transaction.set_inode_partition_id(command.inode_partition_id());
   const size_t record_count = get_coordinator().get_records().size();

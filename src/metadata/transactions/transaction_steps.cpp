@@ -27,7 +27,7 @@ bool holds_lock(const PartitionTables& tables, const Step& step) {
 
 Mutation get_mutation(const proto::Transaction& transaction) {
   return {transaction.request(), transaction.principal(), transaction.time_ns(),
-          get_log_revision(transaction)};
+          get_log_revision(transaction), transaction.keeps_read_leases()};
 }
 
 // Returns the operation that defines the step's change of an existing inode.
@@ -146,6 +146,7 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
     return tables.read_leases.check_not_leased(step.old_entry().inode_id());
   }
   QFS_RETURN_IF_ERROR(prepare_inode_change(mutation, targets, inode, step));
+  if (mutation.keeps_read_leases) return {};
   return tables.read_leases.check_not_leased(step.inode_id());
 }
 

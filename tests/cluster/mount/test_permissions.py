@@ -144,3 +144,31 @@ def test_truncation_does_not_restore_a_cached_mode(shared_cluster, directories):
         (directories[1] / "file").chmod(0o666)
         run_as_user(OTHER_ID, lambda: (cached_directory / "file").write_bytes(b""))
     assert stat.S_IMODE((directories[1] / "file").stat().st_mode) == 0o666
+
+
+def test_fchown_keeps_the_mode_and_size_that_another_mount_has_set(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    with open(local, "ab", 0) as file:
+        for size, uid in ((2, OWNER_ID), (4, -1)):
+            file.write(b"a")
+            os.fchmod(file.fileno(), 0o4700)
+            os.truncate(remote, size)
+            remote.chmod(0o4755)
+            os.fchown(file.fileno(), uid, -1)
+            for status in remote.stat(), os.fstat(file.fileno()):
+                assert (status.st_mode & 0o7777, status.st_size) == (0o755, size)
+
+
+def test_directory_mode_applies_at_once_on_the_mount_that_sets_it(shared_directories):
+    def change_mode_and_search():
+        for _ in range(20):
+            os.fchmod(descriptor, 0o700)
+            os.stat("file", dir_fd=descriptor)
+            os.fchmod(descriptor, 0o600)
+            with pytest.raises(PermissionError):
+                os.stat("file", dir_fd=descriptor)
+
+    (shared_directories[0] / "file").touch()
+    os.chown(shared_directories[0], OWNER_ID, OWNER_ID)
+    with open_descriptor(shared_directories[0], os.O_RDONLY) as descriptor:
+        run_as_user(OWNER_ID, change_mode_and_search)

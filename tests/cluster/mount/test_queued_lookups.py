@@ -31,3 +31,17 @@ def test_queued_calls_on_unavailable_entries_meet_the_deadline(start_cluster):
         seconds = max(executor.map(measure_mkdir, paths, timeout=120))
     assert seconds < len(paths) * TIMEOUT_SECONDS
     check_known_issue(seconds < TIMEOUT_SECONDS + 1, f"a call took {seconds:.1f} s")
+
+
+def test_lookup_does_not_wait_for_an_unavailable_entry_of_its_directory(start_cluster):
+    cluster, directory, victims = start_cluster_with_two_partitions(lambda **options: start_cluster(
+        mount_count=2, settings={"client.operation_timeout_ms": 30_000}, **options))
+    root = cluster.mounts[1]
+    cluster.pause_nodes(victims)
+    with ThreadPoolExecutor(1) as executor:
+        blocked_lookup = executor.submit((root / directory.name).stat)
+        for _ in range(20):
+            assert not (root / "absent").exists()
+            time.sleep(0.05)
+        assert not blocked_lookup.done()
+        cluster.resume_nodes(victims)

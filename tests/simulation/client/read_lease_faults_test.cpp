@@ -17,7 +17,7 @@ constexpr int kRoundCount = 24;
 
 // A value that only grows, and that is stored in the contents or the uid of `path`.
 struct Counter {
-  enum class Change { kOverwrite, kChangeOwner, kReplaceFile, kReplaceDirectory };
+  enum class Change { kOverwrite, kChangeOwner, kReplaceFile, kReplaceDirectory, kChangeAsHolder };
 
   std::string path;
   Change change;
@@ -47,6 +47,13 @@ class ReadLeaseFaultsTest : public testing::TestWithParam<uint64_t> {
       EXPECT_LT(simulator.get_time() - start_time, 2s);
     } else if (counter.change == Counter::Change::kChangeOwner) {
       QFS_CO_RETURN_IF_ERROR(co_await writer->set_attributes(counter.handle, {.uid = value}));
+    } else if (counter.change == Counter::Change::kChangeAsHolder) {
+      // The writer is the only holder of the new directory until a reader polls it.
+      const Counter replaced{counter.path, Counter::Change::kReplaceDirectory};
+      QFS_CO_RETURN_IF_ERROR(co_await store_value(replaced, counter.observed_value));
+      QFS_CO_ASSIGN_OR_RETURN(const FileAttributes directory,
+                              co_await resolve_path(*writer, counter.path));
+      QFS_CO_RETURN_IF_ERROR(co_await writer->set_attributes(directory.handle, {.uid = value}));
     } else {
       const std::string name = fmt::format("{}.{}", counter.path, text);
       QFS_CO_RETURN_IF_ERROR(co_await (
@@ -147,7 +154,8 @@ class ReadLeaseFaultsTest : public testing::TestWithParam<uint64_t> {
                                 {"file2", Counter::Change::kReplaceFile},
                                 {"directory0", Counter::Change::kChangeOwner},
                                 {"directory1", Counter::Change::kChangeOwner},
-                                {"directory2", Counter::Change::kReplaceDirectory}};
+                                {"directory2", Counter::Change::kReplaceDirectory},
+                                {"directory3", Counter::Change::kChangeAsHolder}};
 };
 
 INSTANTIATE_TEST_SUITE_P(Seed, ReadLeaseFaultsTest, testing::ValuesIn(get_test_seeds(3)),

@@ -260,6 +260,31 @@ TEST_F(ReadLeaseTest, OneLateResponseDoesNotKeepAClientFromTheLeader) {
   acquire_lease();
 }
 
+TEST_F(ReadLeaseTest, OnlyHolderChangesADirectoryWithoutARecall) {
+  acquire_lease();
+  get_value(run(*first, first->set_attributes(directory, {.uid = 2})));
+  EXPECT_EQ(cluster.sum_metric("metadata_read_lease_recalls_total"), 0);
+  EXPECT_EQ(read_owner(), 2);
+  get_value(rename_in_root(*second, "leased", "renamed"));
+  EXPECT_TRUE(is_error(resolve(*first, "leased"), ErrorCode::kNotFound));
+}
+
+TEST_F(ReadLeaseTest, NoClientCachesADirectoryDuringAChangeByItsOnlyHolder) {
+  acquire_lease();
+  set_log_delay(40ms);
+  std::optional<Result<FileAttributes>> owner_change;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->set_attributes(directory, {.uid = 2}), owner_change));
+  simulator.run_for(5ms);
+  for (Client* client : {first.get(), second.get()}) {
+    ASSERT_EQ(get_value(resolve(*client, "leased")).uid, 0);
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return owner_change.has_value(); }, 1s));
+  for (Client* client : {first.get(), second.get()}) {
+    EXPECT_EQ(get_value(resolve(*client, "leased")).uid, 2);
+  }
+}
+
 TEST_F(ReadLeaseTest, FileGetsNoLease) {
   resolve_paths({"file", "file"});
   read_text(*first);
