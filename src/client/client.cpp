@@ -72,6 +72,10 @@ Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint6
   co_return data;
 }
 
+void Client::read_extents_ahead(std::vector<proto::Extent> extents) {
+  components_->reader.read_extents_ahead(std::move(extents));
+}
+
 FileClaim Client::claim_file(FileHandle handle) {
   return components_->claim_reporter.claim_file(handle);
 }

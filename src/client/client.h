@@ -18,8 +18,9 @@
 namespace quorumfs {
 
 namespace proto {
+class Extent;
 class MutationRequest;
-}
+}  // namespace proto
 class GroupClient;
 class LockManager;
 class MetadataSession;
@@ -70,6 +71,8 @@ class Client {
   // `extents`, if present, receives those of the result. Errors: kFileGone, kUnavailable.
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
                                  std::vector<FileExtent>* extents = nullptr);
+  // Starts to fetch the data of one small file's `extents`, which are sorted, into the cache.
+  void read_extents_ahead(std::vector<proto::Extent> extents);
   // Keeps the file readable, after the end of its generation too, while the result exists. Call it
   // directly after the lookup or creation. It sends no request. A client that is paused or cut off
   // for too long can lose the contents; its reads then fail with kFileGone.

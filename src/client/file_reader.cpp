@@ -161,8 +161,22 @@ Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, Semaphor
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
   Result<MappedRange> mapped = co_await map_range(handle, range, deadline);
   if (!mapped || mapped->extents.empty()) co_return;
-  (void)co_await data_path_.read_data(std::move(mapped->extents), mapped->range.begin,
-                                      mapped->range.get_length(), deadline);
+  co_await fetch_extents(std::move(*mapped), std::move(permit));
+}
+
+void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
+  if (extents.empty() || options_.max_read_ahead_bytes == 0) return;
+  const Range range{0, FileExtent::from_proto(extents.back()).get_end()};
+  if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.end)) {
+    scope_.spawn(
+        fetch_extents({.range = range, .extents = std::move(extents)}, std::move(*permit)));
+  }
+}
+
+Task<void> FileReader::fetch_extents(MappedRange mapped, Semaphore::Permit permit) {
+  std::ignore = co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
+                                              mapped.range.get_length(),
+                                              runtime_.get_time() + options_.operation_timeout);
 }
 
 }  // namespace quorumfs

@@ -28,6 +28,7 @@ class FileReader {
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
                                  std::vector<FileExtent>* extents);
+  void read_extents_ahead(std::vector<proto::Extent> extents);
 
  private:
   // Errors: kConflict if the file was rewritten between two pages, and the second has no update.
@@ -36,6 +37,7 @@ class FileReader {
                                         std::vector<FileExtent>* extents);
   void start_read_ahead(FileHandle handle, const MappedRange& mapped);
   Task<void> fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit);
+  Task<void> fetch_extents(MappedRange mapped, Semaphore::Permit permit);
 
   Runtime& runtime_;
   DataPath& data_path_;

@@ -30,13 +30,14 @@ FileWatcher::FileWatcher(Client& client)
   sessions_.set_watch_handler(this);
 }
 
-Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer) {
+Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer,
+                                           bool reads_ahead) {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   PartitionState& partition = partitions_[partition_id];
   const auto [position, is_new] = partition.watches.try_emplace(handle);
   Watch& watch = position->second;
   if (is_new || (watch.observer.expired() && !(watch.is_reusable && watch.registered->is_set()))) {
-    watch = {};
+    watch = {.requests_extents = reads_ahead};
     partition.unregistered_handles.insert(handle);
     sessions_.start_update(partition_id);
   }
@@ -115,7 +116,9 @@ bool FileWatcher::collect_updates(PartitionId partition_id, proto::UpdateSession
   absl::btree_set<FileHandle>& handles = partition.unregistered_handles;
   while (!partition.is_refused && !handles.empty() &&
          std::cmp_less(request.added_files_size(), kMaxPageLength)) {
-    *request.add_added_files() = encode_watched_file(handles.extract(handles.begin()).value());
+    const FileHandle handle = handles.extract(handles.begin()).value();
+    proto::WatchedFile& file = *request.add_added_files() = encode_watched_file(handle);
+    file.set_requests_extents(std::exchange(partition.watches[handle].requests_extents, false));
   }
   if (handles.empty()) request.set_watch_count(partition.watches.size());
   return !request.added_files().empty() || !request.removed_files().empty();
@@ -150,6 +153,8 @@ void FileWatcher::handle_response(PartitionId partition_id,
     if (partition.unregistered_handles.contains(handle)) continue;
     const Watch& watch = partition.watches[handle];
     if (const std::shared_ptr<Observer> observer = watch.observer.lock()) {
+      const auto& extents = response.states(index).extents();
+      client_.read_extents_ahead({extents.begin(), extents.end()});
       const auto handled = std::make_shared<Event>();
       tasks_.spawn(set_after_task(observer->handle_registration(response.states(index)), handled));
       registrations.push_back({handled, watch.recorded, watch.registered});

@@ -28,8 +28,10 @@ class FileWatcher final : private SessionSet::WatchHandler {
 
   // Watches the file while `observer` exists. A file has one observer at a time. Waits until the
   // watch is recorded, and for up to 2 s until the observer has handled the registration.
+  // With `reads_ahead`, a new watch starts to fetch the data of a small file.
   // Errors: the transient ones of a query; kUnavailable if the partition does not record the watch.
-  Task<Result<void>> watch_file(FileHandle handle, std::weak_ptr<Observer> observer);
+  Task<Result<void>> watch_file(FileHandle handle, std::weak_ptr<Observer> observer,
+                                bool reads_ahead = false);
   // Asks the leader for the state of a file that is watched. Errors: those of a query, after 2 s.
   Task<Result<proto::WatchedFileState>> fetch_file_state(FileHandle handle);
 
@@ -41,6 +43,7 @@ class FileWatcher final : private SessionSet::WatchHandler {
     std::shared_ptr<Event> registered = std::make_shared<Event>();
     // A later observer needs no registration of its own, because the file has not changed.
     bool is_reusable = true;
+    bool requests_extents = false;
   };
   struct Registration {
     // Set once the observer has handled the registration.

@@ -157,7 +157,9 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
     FileAttributes attributes = node->kernel_attributes.get_latest();
-    QFS_CO_ASSIGN_OR_RETURN(watch, co_await context.open_file_updater.watch_file(attributes));
+    const bool reads_ahead = !is_writable(file.flags);
+    QFS_CO_ASSIGN_OR_RETURN(watch,
+                            co_await context.open_file_updater.watch_file(attributes, reads_ahead));
     // The watch does not report the changes that a lookup has recorded since the getattr.
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   }

@@ -105,10 +105,11 @@ OpenFileUpdater::~OpenFileUpdater() {
   for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
 }
 
-Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& attributes) {
+Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& attributes,
+                                                                bool reads_ahead) {
   std::shared_ptr<Watch> watch = watches_[attributes.handle].lock();
   if (!watch) watches_[attributes.handle] = watch = std::make_shared<Watch>(*this, attributes);
-  QFS_CO_RETURN_IF_ERROR(co_await watcher_->watch_file(attributes.handle, watch));
+  QFS_CO_RETURN_IF_ERROR(co_await watcher_->watch_file(attributes.handle, watch, reads_ahead));
   const FileAttributes& updated = watch->get_file().attributes;
   if (std::tie(updated.version, updated.ctime_ns) >
       std::tie(attributes.version, attributes.ctime_ns))

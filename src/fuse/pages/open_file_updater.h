@@ -19,10 +19,10 @@ class OpenFileUpdater {
   ~OpenFileUpdater();
 
   // Keeps the kernel current while the result exists. `attributes` are the file's latest known
-  // ones, and are replaced by newer ones. The wait for the partition's leader is bounded, and no
-  // failure fails the open.
+  // ones, and are replaced by newer ones.
   // Errors: those of FileWatcher::watch_file().
-  Task<Result<std::shared_ptr<void>>> watch_file(FileAttributes& attributes);
+  Task<Result<std::shared_ptr<void>>> watch_file(FileAttributes& attributes,
+                                                 bool reads_ahead = false);
   // Returns whether `node` may have a writable mapping, and the partition's leader confirms that no
   // other client has changed it. An open must then not drop its pages, which loses the data of a
   // read(2) into them.

@@ -12,6 +12,8 @@ constexpr size_t kMaxWatchCount = 1 << 22;
 constexpr Duration kAppendOverlapPeriod = 15s;
 // No writer is answered before its watchers have had this long, or the whole timeout.
 constexpr Duration kMinWatcherWait = MetadataOptions().watch_timeout;
+constexpr uint64_t kMaxReadAheadFileSize = 64 << 10;
+constexpr int kMaxReadAheadExtentCount = 16;
 constexpr Duration kTimeoutStep = 25ms;
 
 // Like WaitQueue::wait_until(), but a pause of this process uses at most kTimeoutStep of `timeout`.
@@ -27,12 +29,20 @@ Task<bool> wait_without_pauses(Runtime& runtime, WaitQueue& queue, Predicate pre
   co_return true;
 }
 
-proto::WatchedFileState read_file_state(const PartitionTables& tables, FileHandle handle) {
+proto::WatchedFileState read_file_state(const PartitionTables& tables,
+                                        const proto::WatchedFile& file) {
+  const FileHandle handle = decode_watched_file(file);
   proto::WatchedFileState state;
   proto::InodeRecord buffer;
   if (const auto inode = find_readable_inode(tables, handle, buffer)) {
     state.set_version((*inode)->attributes().version());
     state.set_ctime_ns((*inode)->attributes().ctime_ns());
+    const uint64_t size = (*inode)->attributes().size();
+    if (!file.requests_extents() || size > kMaxReadAheadFileSize) return state;
+    tables.extent_map.scan_range(**inode, {0, size}, [&](const FileExtent& extent) {
+      extent.copy_to_proto(*state.add_extents());
+      return state.extents_size() < kMaxReadAheadExtentCount;
+    });
   }
   return state;
 }
@@ -99,7 +109,7 @@ void FileWatchTable::update_watches(const proto::UpdateSessionRequest& request,
     const FileHandle handle = decode_watched_file(file);
     session.watched_files.insert(handle);
     proto::WatchedFileState& state = *response.add_states();
-    state = read_file_state(partition_.get_tables(), handle);
+    state = read_file_state(partition_.get_tables(), file);
     const Watch& watch =
         watches_.try_emplace({handle, client_id}, Watch{state.version()}).first->second;
     state.set_last_remote_version(watch.last_remote_version);

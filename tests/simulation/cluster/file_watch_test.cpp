@@ -370,6 +370,27 @@ TEST_P(FileWatchTest, LockedFileIsWritableAtOnceAndStaysLocked) {
                        ErrorCode::kWouldBlock));
 }
 
+TEST_F(FileWatchTest, RegistrationReadsASmallFileAheadAndReadsStayCurrent) {
+  WatchingClient& reader = add_client();
+  const auto observer = std::make_shared<SizeObserver>(*reader.client, file);
+  get_value(
+      run_task(*reader.client, reader.watcher.watch_file(file, observer, /*reads_ahead=*/true)));
+  simulator.run_for(100ms);
+  const auto count_fragment_reads = [&] {
+    return cluster.sum_metric(R"(rpc_requests_total{method="read_fragment"})");
+  };
+  const auto read_text = [&] {
+    return std::string(
+        get_value(run_task(*reader.client, reader.client->read_file(file, 0, 9))).get_view());
+  };
+  const double fragment_read_count = count_fragment_reads();
+  EXPECT_GT(fragment_read_count, 0);
+  EXPECT_EQ(read_text(), "x");
+  EXPECT_EQ(count_fragment_reads(), fragment_read_count);
+  get_value(run_task(writer, writer.write_file(file, 0, Buffer::copy_from("y"))));
+  EXPECT_EQ(read_text(), "y");
+}
+
 TEST_F(FileWatchTest, ClientThatHasShutDownDelaysNoChange) {
   watch_file(add_client(), file);
   Client& reader = *clients.back().client;
