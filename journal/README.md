@@ -91,11 +91,13 @@ Measurements and prototypes, including those that failed.
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
+- [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
 - [Reclamation and write latency](experiments/reclamation-latency.md)
 - [The shard round on separate machines](experiments/shard-round-on-separate-machines.md)
+- [Round trips of `tar x` and `cp -a`](experiments/small-file-copies.md)
 - [The takeover and the peak on 30 storage machines](experiments/takeover-on-separate-machines.md)
 - [Model-checking write leases](experiments/write-lease-model.md)
 - [Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases](experiments/write-performance-0.4.0.md)
