@@ -61,7 +61,10 @@ class TableWriter {
     attributes.set_version(1);
     attributes.set_mode(type | 0755);
     attributes.set_link_count(S_ISDIR(type) ? 2 : 1);
-    if (S_ISDIR(type)) attributes.set_parent_id(kRootInodeId);
+    if (S_ISDIR(type)) {
+      attributes.set_parent_id(kRootInodeId);
+      attributes.set_size(kFilesPerDirectory);
+    }
     attributes.set_atime_ns(1'700'000'000'000'000'000 + (random_bits >> 8));
     attributes.set_mtime_ns(attributes.atime_ns() + random_bits % 100'000'000'000);
     attributes.set_ctime_ns(attributes.mtime_ns());
