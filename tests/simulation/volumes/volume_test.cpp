@@ -170,6 +170,37 @@ TEST_F(VolumeTest, ConversionRefusesOutsideLinksAndAdoptsNestedVolumes) {
   expect_consistent();
 }
 
+TEST_F(VolumeTest, ConversionIncludesDirectoriesThatAreCreatedAtAnyInstant) {
+  for (int index = 0; index < 60; ++index) {
+    const std::string path = fmt::format("/{}", index);
+    add_directories(path);
+    const InodeId directory_id = get_attributes(path).handle.inode_id;
+    // Lets the directory's lease expire, whose recall would delay the conversion.
+    simulator.run_for(3s);
+    const auto create_subdirectory = [&]() -> Task<Result<void>> {
+      co_await client->get_runtime().sleep_for(index * 100us);
+      QFS_CO_RETURN_IF_ERROR(co_await client->create_directory(directory_id, "new"));
+      co_return {};
+    };
+    std::vector<Task<Result<void>>> tasks;
+    tasks.push_back(start_conversion(path));
+    tasks.push_back(create_subdirectory());
+    // A slow participant keeps the creation prepared while the conversion lists the directory.
+    const std::vector<int> leader_indexes = cluster.get_leader_indexes();
+    SimulatedHost& leader = cluster.get_host(leader_indexes.at(index % leader_indexes.size()));
+    const auto pause_leader = [&]() -> Task<Result<void>> {
+      leader.set_paused(true);
+      co_await client->get_runtime().sleep_for(30ms);
+      leader.set_paused(false);
+      co_return {};
+    };
+    tasks.push_back(pause_leader());
+    for (const Result<void>& result : run_task(run_all(std::move(tasks))))
+      ASSERT_TRUE(is_ok(result));
+    EXPECT_EQ(get_usage(path).inode_count, 2) << path;
+  }
+}
+
 TEST_F(VolumeTest, InterruptedConversionPinsItsUnfinishedDirectories) {
   add_directories("/tree/a/b/c");
   {
