@@ -74,6 +74,7 @@ The options for a design, their measurements, and the choice.
 - [One tree copy for `put`, `get` and the restore of a path](decisions/tree-copy.md)
 - [Verify sealed data without probing it](decisions/verifying-sealed-data.md)
 - [The version gate](decisions/version-gate.md)
+- [Volumes, quotas and batched tree removal](decisions/volumes.md)
 - [Watcher records](decisions/watcher-records.md)
 - [Dividing the write deadline](decisions/write-deadline.md)
 - [Write leases](decisions/write-leases.md)

@@ -12,6 +12,7 @@
 
 #include "io/store/rocksdb_store.h"
 #include "metadata/state/partition_tables.h"
+#include "metadata/state/varint_codec.h"
 #include "replication/replica_storage.h"
 
 namespace quorumfs {
@@ -51,6 +52,12 @@ class TableWriter {
     entry.set_inode_id(inode_id);
     entry.set_file_type(type);
     put_record(keys::make_entry_key(directory_id, name), entry);
+  }
+
+  // The leader counts the other inodes.
+  void put_root_usage() {
+    check_status(writer_.Put(prefix_ + encode_key(keys::kUsageTag, kRootVolumeId, /*uid=*/0U),
+                             encode_varints(0U, 1U, 0U)));
   }
 
   void put_inode(InodeId inode_id, uint32_t type, uint64_t random_bits) {
@@ -100,7 +107,9 @@ void write_partition(PartitionId id, uint32_t partition_count, uint64_t director
                      const std::string& path) {
   std::filesystem::create_directories(path);
   proto::PartitionHeader header;
-  header.set_format_version(kInitialFeatureVersion);
+  // Only some replicas replay the cluster's `raise_format_version`, so it must change nothing.
+  header.set_format_version(kMaxFeatureVersion);
+  header.set_usage_cursor(make_inode_id(id, kFirstInodeCounter));
   header.set_next_inode_counter(kFirstInodeCounter + directory_count * (kFilesPerDirectory + 1));
   header.set_next_transaction_id(1);
   header.mutable_statistics()->set_directory_count(directory_count + (id == 0 ? 1 : 0));
@@ -108,6 +117,7 @@ void write_partition(PartitionId id, uint32_t partition_count, uint64_t director
   TableWriter(id, path + "/header").put_record(keys::FixedKey(keys::kHeaderTag), header);
   if (id == 0) {
     TableWriter root(id, path + "/root");
+    TableWriter(id, path + "/usage").put_root_usage();
     for (uint64_t i = 0; i < directory_count * partition_count; ++i) {
       root.put_entry(kRootInodeId, fmt::format("shot{:08}", i),
                      get_inode_id(i % partition_count, i / partition_count), S_IFDIR);

@@ -63,8 +63,9 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
   std::string result = apply_partition_command(parsed);
   tables.usage.apply_changes(context.log_index);
   // A small partition is counted by the command that activates the feature.
-  if ((parsed.has_count_usage() || parsed.has_raise_format_version()) &&
-      tables.has_feature(kVolumesFeature)) {
+  const bool starts_counting =
+      parsed.has_raise_format_version() && tables.header.usage_cursor() == 0;
+  if ((starts_counting || parsed.has_count_usage()) && tables.has_feature(kVolumesFeature)) {
     tables.usage.count_inodes(tables.inodes, context.log_index);
   }
   if (tables.read_leases.get_contended_inodes().size() > contended_count) {
