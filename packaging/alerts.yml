@@ -59,12 +59,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has found shards that disagree despite valid checksums'
-      - alert: QuorumfsCapacityLow
-        expr: max(quorumfs_controller_writable_bytes) / max(quorumfs_controller_capacity_bytes) < 0.15
-        for: 10m
-        labels: {severity: warning}
-        annotations:
-          summary: '{{ $value | humanizePercentage }} of the capacity can still be written'
       - alert: QuorumfsVolumeNearByteLimit
         expr: max by (volume_id, path) (quorumfs_volume_used_bytes >= 0.9 * quorumfs_volume_limit_bytes)
         for: 5m
@@ -77,3 +71,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The volume {{ $labels.path }} uses at least 90% of its inode limit'
+      - alert: QuorumfsCapacityLow
+        expr: max(quorumfs_controller_writable_bytes) / max(quorumfs_controller_capacity_bytes) < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value | humanizePercentage }} of the capacity can still be written'

@@ -216,6 +216,9 @@ def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_
 
     addresses = [*list_metrics_addresses(shared_cluster), find_free_address()]
     required_names = set(re.findall(r"quorumfs_\w+", rules))
+    # Only a volume with limits exports them.
+    shared_cluster.run_command("volume", "create", "/limited")
+    shared_cluster.run_command("volume", "set", "/limited", "--bytes", "1G", "--inodes", 100)
 
     def list_exported_names():
         text = "".join(fetch_text(f"http://{address}/metrics") for address in addresses)
@@ -225,6 +228,7 @@ def test_alert_rules_use_exported_metrics_and_have_runbooks(shared_cluster, tmp_
                            "--metrics-address", addresses[-1]):
         wait_until(tmp_path.is_mount)
         wait_until(lambda: required_names <= list_exported_names())
+    shared_cluster.run_command("volume", "delete", "/limited")
 
 
 def test_prometheus_raises_the_redundancy_alerts_as_nodes_fail(start_cluster, tmp_path):

@@ -32,7 +32,10 @@ class PartitionCheck {
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::PartitionStatistics statistics,
         co_await query_partition(group_client_, partition_id_, kGetPartitionStatistics));
-    QFS_CO_RETURN_IF_ERROR(co_await scan_and_recount_inodes());
+    const bool has_usage_rows = statistics.format_version() >= kVolumesFeature.version;
+    QFS_CO_RETURN_IF_ERROR(
+        co_await (has_usage_rows ? scan_and_compare_usage() : scan_all_inodes()));
+    usage_.add_totals(findings_.report);
     std::vector<Task<Result<void>>> tasks;
     tasks.push_back(extents_.compare_reverse_index(statistics.garbage_range_count() == 0));
     tasks.push_back(run_until_error(directories_.size(), kConcurrentDirectoryCount, [&](size_t i) {
@@ -59,13 +62,12 @@ class PartitionCheck {
     VolumeId volume_id;
   };
 
-  Task<Result<void>> scan_and_recount_inodes() {
+  Task<Result<void>> scan_and_compare_usage() {
     proto::GetUsageRequest request;
     request.set_includes_users(true);
     const auto initial_usage =
         co_await query_partition(group_client_, partition_id_, kGetUsage, request);
     QFS_CO_RETURN_IF_ERROR(co_await scan_all_inodes());
-    usage_.add_totals(findings_.report);
     // The partition has not counted its inodes yet.
     if (has_error(initial_usage, ErrorCode::kBusy)) co_return Result<void>();
     if (!initial_usage) co_return Failure(initial_usage.error());

@@ -96,6 +96,10 @@ class UsageReporter {
 Task<Result<proto::GetUsageResponse>> handle_get_usage(Replica&, Partition& partition,
                                                        proto::GetUsageRequest request,
                                                        RequestContext) {
+  if (!partition.get_tables().has_feature(kVolumesFeature)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the leader has not raised the format version yet");
+  }
   co_return partition.get_tables().usage.get_usage(request);
 }
 

@@ -16,6 +16,10 @@ class VolumeTest : public VolumeFixture {
   }
 };
 
+TEST_F(VolumeTest, NewClusterReportsItsUsageAtOnce) {
+  EXPECT_EQ(get_usage("/"), (UsageCounters{0, 1}));
+}
+
 TEST_F(VolumeTest, UsageFollowsEveryKindOfChange) {
   add_volume("/show");
   add_directories("/show/a/b");
