@@ -270,6 +270,9 @@ TEST_F(ReadLeaseTest, OnlyHolderChangesADirectoryWithoutARecall) {
 }
 
 TEST_F(ReadLeaseTest, NoClientCachesADirectoryDuringAChangeByItsOnlyHolder) {
+  // A client uses a lease only if it has sampled the reference clock before the grant.
+  const std::string other_name = create_local_directories(1).front();
+  for (int i = 0; i < 3; ++i) get_value(resolve(*second, other_name));
   acquire_lease();
   set_log_delay(40ms);
   std::optional<Result<FileAttributes>> owner_change;
