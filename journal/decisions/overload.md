@@ -245,7 +245,7 @@ One run each of commit `edc4414`, and of 0.2.0 on the same machines. The metadat
 The p99 includes the wait for a file's creation; no write call of `edc4414` took over 1.3 s. It acknowledges fewer writes
 while the clients connect, because handshakes and creations go ahead of shards.
 
-The ramp of [the fleet runs](../../docs/fleet.md#the-peak), continued to 850 writes/s per node, had no failure up to 583. It reached 809 per node
+The ramp of [the fleet runs](../experiments/fleet-figures-up-to-0.4.0.md#the-peak), continued to 850 writes/s per node, had no failure up to 583. It reached 809 per node
 with 1.3% refused and no `outcome_unknown`. These machines were not those of that table, so the rates do not compare.
 
 ## Reports of saturation

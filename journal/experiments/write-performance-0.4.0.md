@@ -1,7 +1,7 @@
 # Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases
 
 A small durable append through a mount takes 2.4 ms.
-Other figures: [reads](../../docs/read-performance.md), [fleet runs](../../docs/fleet.md), [scaling](../../docs/scaling.md).
+Other figures: [reads](../../docs/read-performance.md), [fleet runs](../experiments/fleet-figures-up-to-0.4.0.md), [scaling](../../docs/scaling.md).
 
 ## Default settings
 
@@ -142,7 +142,7 @@ Ratios are those of the medians.
 
 ## Overload
 
-One machine's shared disk and processors hide the queues that matter, so overload is [measured on separate machines](../../docs/fleet.md#offered-load-30-storage-nodes).
+One machine's shared disk and processors hide the queues that matter, so overload is [measured on separate machines](../experiments/fleet-figures-up-to-0.4.0.md#offered-load-30-storage-nodes).
 
 ## Deletes under writers
 

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import os
 import shutil
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -99,3 +100,21 @@ def test_delayed_reply_does_not_cache_an_old_directory_mode(shared_cluster, shar
         os.fstat(descriptor)
         change.result()
         check_known_issue(os.fstat(descriptor).st_mode & 0o777 == 0o751, "fstat gave the old mode")
+
+
+@expect_known_issue("sendfile reads one pipe at a time")
+def test_sendfile_to_a_slow_socket_is_not_torn(shared_directories):
+    length = 900_000
+    local_path, remote_path = (directory / "file" for directory in shared_directories)
+    remote_path.write_bytes(b"a" * length)
+    sender, receiver = socket.socketpair()
+    sender.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 65536)
+    receiver.settimeout(60)
+    with sender, receiver, local_path.open("rb") as source, ThreadPoolExecutor(1) as executor, \
+            remote_path.open("r+b", buffering=0) as target, receiver.makefile("rb") as stream:
+        executor.submit(sender.sendfile, source)
+        data = stream.read(1)
+        target.write(b"b" * length)
+        data += stream.read(length - 1)
+    assert len(data) == length
+    check_known_issue(len(set(data)) == 1, "the socket got part of the write")

@@ -316,6 +316,7 @@ TEST_P(FileWatchTest, SeriesOfWatchesNeedsOneLogEntryAndIsKnownToTheNextLeader) 
   WatchingClient& reader = add_client();
   const uint64_t last_index = find_replica(leader_index)->get_status().last_index();
   std::vector<std::shared_ptr<SizeObserver>> observers;
+  observers.reserve(handles.size());
   for (const FileHandle handle : handles) observers.push_back(watch_file(reader, handle));
   // Maintenance can append a few entries.
   EXPECT_LT(find_replica(leader_index)->get_status().last_index(), last_index + 5);
