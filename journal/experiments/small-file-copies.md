@@ -3,7 +3,7 @@
 **Goal.** Make both four times as fast in ordinary trees. It was missed.
 
 We counted the nodes' requests for 300 files in 15 directories, and for 100 directories with one empty file each. The cluster had 14 nodes and 4 partitions.
-The host had a load average of 40 to 140, so we report no times. Each figure is from one run.
+Each count is from one run.
 
 | Per file or directory | `tar x` before | After | `cp -a` before | After | Directory before | After |
 |---|---|---|---|---|---|---|
@@ -23,13 +23,29 @@ The host had a load average of 40 to 140, so we report no times. Each figure is 
 
 **Wrong guess.** The first version exempted only mutations without a transaction, and still had one recall per directory. A directory's `chmod` is a local transaction.
 
+## Times
+
+`tools/compare_programs.py --groups copies --rounds 3`, with the clusters on tmpfs and 3 cores. Each cell is the median over that of 0.5.0. The ranges are wide, and most overlap.
+
+| Job | Load average about 100 | About 55 | About 55, with a barrier in two hops |
+|---|---|---|---|
+| `tar x` | 1.03 | 0.69 | 0.73 |
+| `cp -a` | 0.94 | 0.65 | 0.70 |
+| `cp -al` | 0.89 | 0.65 | 0.93 |
+| `rsync -a` | 0.99 | 0.94 | 1.19 |
+| `rsync -a`, unchanged | 0.90 | 0.80 | 0.95 |
+| `git clone` | 0.79 | 1.02 | 0.99 |
+| Geometric mean | 0.92 | 0.78 | 0.90 |
+
+The last column is an unsafe prototype, which was not committed. The leader skipped its barrier, and the client awaited a trivial request to four followers beside each query.
+It gained nothing on one host, where it sends as many packets as before. On a real network it would save one round trip per query, which was not measured.
+
 ## Not built
 
 | Option | Reason |
 |---|---|
 | No lookup before a creation | It saves 1 of 11 requests of `tar x`. The caller's path does not prove that a lookup is of the last component: a symbolic link on another file system can add the same name earlier, which would give a false `ENOENT` |
 | `mkdir` in the parent's partition | It saves 2 syncs per directory, against 160 for its 20 files, and concentrates a job's writes |
-| A read barrier in two hops | Not attempted. It would shorten the queries, and no sync |
 | readdirplus without a timeout | The kernel discards the attributes, and P4 needs a request after the start of each `stat` |
 
 **The floor.** `tar x` makes six changes per file, each durable when it returns: the creation, two writes, the times, the owner and the mode. Those are 8 sequential syncs. Only buffering removes them.
