@@ -17,3 +17,7 @@ Every direct read is now inspected, while its data is fetched. A read whose entr
 explicit offset. Clearing `FUSE_ASYNC_DIO` [was tried](../decisions/mount-caller-rules.md): it gives wrong short reads on 6.12, and makes AIO reads 30 times slower.
 
 **Tests.** `test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn` and `test_io_uring_read_at_the_file_offset_between_other_reads_is_refused` failed before.
+
+**A write that is still missed.** `test_direct_io_uring_writes_at_the_file_offset_in_a_process_with_aio` once ended with the second write in place of the first.
+A finished entry with the same descriptor, buffer and offset gives that result every time, and an earlier test leaves such an entry. The tests now clear it.
+Ignoring idle rings would narrow the case, but a finished entry of the same ring cannot be told from one in progress.

@@ -203,6 +203,8 @@ def clear_entry(ring):
 def issue_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring",
                             opcode=system_calls._IORING_OP_WRITE):
     """Submit an entry to io_uring, and call after_submission(ring) while the mount is stopped."""
+    # The entry of an earlier test can name the same descriptor number and address.
+    clear_entry(system_calls._get_ring(threading.main_thread().native_id))
     ring = system_calls._Ring()
     buffer = ctypes.create_string_buffer(data, len(data)) if isinstance(data, bytes) else data
     pid = cluster.get_pid(0, role="client")
@@ -262,6 +264,19 @@ def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(
 
 
 @requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the finished entry matches the request")
+def test_finished_entry_does_not_hide_a_reused_one_at_the_file_offset(shared_cluster, paths):
+    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(b"..", 2)
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
+        ring.run_request(system_calls._IORING_OP_WRITE, descriptor, buffer, 0)
+        for buffer.raw in (b"ab", b"cd"):
+            with contextlib.suppress(OSError):
+                issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry, buffer)
+    clear_entry(ring)
+    check_known_issue(paths[1].read_bytes() != b"cd", "the second write replaced the first")
+
+
+@requires_io_uring
 def test_direct_io_uring_writes_at_the_file_offset_in_a_process_with_aio(shared_cluster, paths):
     with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
         system_calls.write_with_aio(descriptor, b"....", 0)
@@ -283,7 +298,6 @@ def test_io_uring_rwf_noappend_whose_entry_is_reused_does_not_append(shared_clus
 
 
 def read_with_reused_entry(cluster, descriptor, length):
-    clear_entry(system_calls._get_ring(threading.get_native_id()))
     buffer = ctypes.create_string_buffer(length)
     read_length = issue_before_inspection(
         cluster, descriptor, -1, 0, clear_entry, buffer, system_calls._IORING_OP_READ)
