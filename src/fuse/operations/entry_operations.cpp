@@ -215,9 +215,15 @@ KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, 
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node =
       context.node_selector.find_last_node(request.get_caller().pid, {parent, name});
-  const bool keeps_file =
-      node && node->writer_count > 0 &&
-      context.nodes.get_node(parent)->kernel_attributes.get_latest().allows_unlinked_writes;
+  bool keeps_file = false;
+  if (node && node->writer_count > 0 &&
+      node->kernel_attributes.get_latest().allows_unlinked_writes) {
+    // The kernel can use its cached attributes of the directory after a change of this one.
+    QFS_CO_ASSIGN_OR_RETURN(
+        const FileAttributes directory,
+        co_await context.client.get_attributes(context.nodes.get_node(parent)->handle));
+    keeps_file = directory.allows_unlinked_writes && node->writer_count > 0;
+  }
   const InodeId kept_inode_id = keeps_file ? node->handle.inode_id : 0;
   if (keeps_file) node->may_be_temporary = true;
   co_return co_await remove_link(

@@ -79,3 +79,15 @@ def test_file_that_has_left_the_tree_is_fenced(shared_directories):
         moved_path.unlink()
         with expect_errno(errno.ESTALE):
             os.write(descriptor, b"x")
+
+
+def test_attribute_applies_at_once_to_a_cached_directory(shared_directories):
+    for index in range(20):
+        directory = shared_directories[0] / str(index)
+        directory.mkdir()
+        for _ in range(20):
+            assert not (directory / "file").exists()
+        os.setxattr(directory, "quorumfs.temporary_files", b"1")
+        with open_descriptor(directory / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+            (directory / "file").unlink()
+            assert os.write(descriptor, b"own") == 3
