@@ -97,6 +97,7 @@ Measurements and prototypes, including those that failed.
 - [Small operations through one mount](experiments/mount-throughput.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
+- [Real programs against CephFS](experiments/real-programs.md)
 - [Reclamation and write latency](experiments/reclamation-latency.md)
 - [The shard round on separate machines](experiments/shard-round-on-separate-machines.md)
 - [Round trips of `tar x` and `cp -a`](experiments/small-file-copies.md)
