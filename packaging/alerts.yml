@@ -71,6 +71,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The volume {{ $labels.path }} uses at least 90% of its inode limit'
+      - alert: QuorumfsSnapshotOverdue
+        expr: max by (volume_id, path) (time() - quorumfs_volume_newest_snapshot_time_seconds > quorumfs_volume_snapshot_interval_seconds)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The scheduled snapshot of the volume {{ $labels.path }} is overdue'
+      - alert: QuorumfsSnapshotDamaged
+        expr: max by (volume_id, path) (quorumfs_volume_damaged_snapshots) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: 'A restore or recovery has damaged snapshots of the volume {{ $labels.path }}'
       - alert: QuorumfsCapacityLow
         expr: max(quorumfs_controller_writable_bytes) / max(quorumfs_controller_capacity_bytes) < 0.15
         for: 10m

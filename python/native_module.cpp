@@ -81,6 +81,30 @@ void bind_file(py::module_& module) {
                      py::arg("offset"), py::arg("whence") = SEEK_SET);
 }
 
+py::object decode_name(const std::string& name) {
+  return py::module_::import("os").attr("fsdecode")(py::bytes(name));
+}
+
+py::list decode_names(const std::vector<std::string>& names) {
+  py::list list;
+  for (const std::string& name : names) list.append(decode_name(name));
+  return list;
+}
+
+py::list list_snapshot_directory(const FileSystem& file_system, const std::string& volume, const std::string& name, const std::string& path) {
+  return decode_names([&] {
+    const GilRelease release;
+    return file_system.list_snapshot_directory(volume, name, path);
+  }());
+}
+
+py::bytes read_snapshot_file(const FileSystem& file_system, const std::string& volume, const std::string& name, const std::string& path, uint64_t offset, uint64_t length) {
+  return [&] {
+    const GilRelease release;
+    return file_system.read_snapshot_file(volume, name, path, offset, length);
+  }();
+}
+
 void bind_volume_types(py::module_& module) {
   module.attr("NO_LIMIT") = kNoLimit;
   py::class_<VolumeLimits>(module, "VolumeLimits")
@@ -91,7 +115,7 @@ void bind_volume_types(py::module_& module) {
       .def_property_readonly(
           "path",
           [](const Volume& volume) {
-            return py::module_::import("os").attr("fsdecode")(py::bytes(volume.path));
+            return decode_name(volume.path);
           })
       .def_readonly("volume_id", &Volume::volume_id)
       .def_readonly("is_converting", &Volume::is_converting)
@@ -100,7 +124,12 @@ void bind_volume_types(py::module_& module) {
   py::class_<Usage>(module, "Usage")
       .def_readonly("used_bytes", &Usage::used_bytes)
       .def_readonly("inode_count", &Usage::inode_count);
-  py::class_<VolumeUsage, Usage>(module, "VolumeUsage").def_readonly("users", &VolumeUsage::users);
+  py::class_<VolumeUsage, Usage>(module, "VolumeUsage").def_readonly("users", &VolumeUsage::users).def_readonly("preserved_bytes", &VolumeUsage::preserved_bytes);
+  py::class_<Snapshot>(module, "Snapshot")
+      .def_property_readonly("name", [](const Snapshot& snapshot) { return decode_name(snapshot.name); })
+      .def_property_readonly("holders", [](const Snapshot& snapshot) { return decode_names(snapshot.holders); })
+      .def_readonly("time_ns", &Snapshot::time_ns)
+      .def_readonly("is_damaged", &Snapshot::is_damaged);
 }
 
 void bind_file_system(py::module_& module) {
@@ -129,6 +158,14 @@ void bind_file_system(py::module_& module) {
       .def("convert_to_volume", &FileSystem::convert_to_volume, ReleaseGil())
       .def("set_volume_limits", &FileSystem::set_volume_limits, ReleaseGil())
       .def("delete_volume", &FileSystem::delete_volume, ReleaseGil())
+      .def("list_snapshots", &FileSystem::list_snapshots, ReleaseGil())
+      .def("hold_snapshot", &FileSystem::hold_snapshot, ReleaseGil())
+      .def("release_snapshot", &FileSystem::release_snapshot, ReleaseGil())
+      .def("create_snapshot", &FileSystem::create_snapshot, ReleaseGil())
+      .def("delete_snapshot", &FileSystem::delete_snapshot, ReleaseGil())
+      .def("set_snapshot_schedule", &FileSystem::set_snapshot_schedule, ReleaseGil())
+.def("list_snapshot_directory", &list_snapshot_directory)
+.def("read_snapshot_file", &read_snapshot_file)
       .def("set_write_once", &FileSystem::set_write_once, ReleaseGil())
       .def("publish_tree", &FileSystem::publish_tree, ReleaseGil())
       .def("unpublish_tree", &FileSystem::unpublish_tree, ReleaseGil())

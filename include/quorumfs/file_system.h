@@ -79,6 +79,16 @@ struct Usage {
 struct VolumeUsage : Usage {
   // By uid.
   std::map<uint32_t, Usage> users;
+  // File data that only snapshots have. It is not part of the used bytes.
+  uint64_t preserved_bytes = 0;
+};
+
+struct Snapshot {
+  std::string name;
+  int64_t time_ns = 0;
+  std::vector<std::string> holders;
+  // A restore or recovery has lost a part of it.
+  bool is_damaged = false;
 };
 
 namespace detail {
@@ -181,6 +191,21 @@ class FileSystem {
   void set_volume_limits(const std::string& path, const VolumeLimits& limits,
                          std::optional<uint32_t> uid = std::nullopt) const;
   void delete_volume(const std::string& path, bool removes_contents = false) const;
+
+  // `volume` is the path of a volume's root. Returns its snapshots, oldest first.
+  std::vector<Snapshot> list_snapshots(const std::string& volume) const;
+  // In these two, `path` starts at the volume's root, and no symlink is followed.
+  std::vector<std::string> list_snapshot_directory(const std::string& volume, const std::string& name, const std::string& path) const;
+  // Returns fewer than `length` bytes only at the end of the file.
+  std::string read_snapshot_file(const std::string& volume, const std::string& name, const std::string& path, uint64_t offset, uint64_t length) const;
+  // A snapshot cannot be deleted while it has a holder.
+  void hold_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const;
+  void release_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const;
+  // These three need admin_key_file.
+  void create_snapshot(const std::string& volume, const std::string& name) const;
+  void delete_snapshot(const std::string& volume, const std::string& name) const;
+  // Sets how many snapshots to keep. An absent count is unchanged, and 0 stops that schedule.
+  void set_snapshot_schedule(const std::string& volume, std::optional<uint32_t> hourly_count, std::optional<uint32_t> daily_count) const;
 
  private:
   std::shared_ptr<detail::Session> session_;

@@ -6,7 +6,7 @@
 """
 
 from quorumfs._native import (
-    MAX_TRANSFER_BYTES, NO_LIMIT, FileStatus, Usage, Volume, VolumeLimits, VolumeUsage,
+    MAX_TRANSFER_BYTES, NO_LIMIT, FileStatus, Snapshot, Usage, Volume, VolumeLimits, VolumeUsage,
 )
 from quorumfs.errors import FileGoneError, OutcomeUnknownError, PartialWriteError, UnavailableError
 from quorumfs.file import File
@@ -22,6 +22,7 @@ __all__ = [
     "OutcomeUnknownError",
     "PartialWriteError",
     "UnavailableError",
+    "Snapshot",
     "Usage",
     "Volume",
     "VolumeLimits",

@@ -9,7 +9,9 @@ from collections.abc import Mapping
 from typing import IO, Literal, cast, overload
 
 from quorumfs import _native
-from quorumfs._native import NO_LIMIT, FileStatus, IfExists, Volume, VolumeLimits, VolumeUsage
+from quorumfs._native import (
+    NO_LIMIT, FileStatus, IfExists, Snapshot, Volume, VolumeLimits, VolumeUsage,
+)
 from quorumfs.file import File
 
 Path = str | bytes | os.PathLike[str] | os.PathLike[bytes]
@@ -19,6 +21,12 @@ TextMode = Literal["r", "rt", "r+", "w", "wt", "w+", "a", "at", "a+", "x", "xt",
 _TEXT_BLOCK_BYTES = 1 << 20
 _UNRESOLVABLE_PATH_ERRNOS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}
 _CREATE_MODES = {"w": IfExists.TRUNCATE, "a": IfExists.OPEN, "x": IfExists.FAIL}
+
+
+def _check_ranges(max_value: int, **arguments: int | None) -> None:
+    for name, value in arguments.items():
+        if value is not None and not 0 <= value <= max_value:
+            raise ValueError(f"{name} is {value}, expected 0 to {max_value}")
 
 
 class FileSystem:
@@ -153,7 +161,7 @@ class FileSystem:
         return self._client.get_volume_usage(os.fsencode(path))
 
     def create_volume(self, path: Path, permissions: int = 0o755) -> None:
-        """This and the following methods need admin_key_file in the configuration."""
+        """This and the next three methods need admin_key_file in the configuration."""
         self._client.create_volume(os.fsencode(path), permissions)
 
     def convert_to_volume(self, path: Path) -> None:
@@ -169,15 +177,48 @@ class FileSystem:
         uid: int | None = None,
     ) -> None:
         """None keeps a limit, and NO_LIMIT removes it. `uid` selects the files of one owner."""
-        for name, value, max_value in [
-            ("byte_limit", byte_limit, NO_LIMIT),
-            ("inode_limit", inode_limit, NO_LIMIT),
-            ("uid", uid, 2**32 - 1),
-        ]:
-            if value is not None and not 0 <= value <= max_value:
-                raise ValueError(f"{name} is {value}, expected 0 to {max_value}")
+        _check_ranges(NO_LIMIT, byte_limit=byte_limit, inode_limit=inode_limit)
+        _check_ranges(2**32 - 1, uid=uid)
         limits = VolumeLimits(byte_limit, inode_limit)
         self._client.set_volume_limits(os.fsencode(path), limits, uid)
 
     def delete_volume(self, path: Path, *, recursive: bool = False) -> None:
         self._client.delete_volume(os.fsencode(path), recursive)
+
+    def list_snapshots(self, volume: Path) -> list[Snapshot]:
+        """Returns the snapshots of the volume whose root is `volume`, oldest first."""
+        return self._client.list_snapshots(os.fsencode(volume))
+
+    def list_snapshot_directory(self, volume: Path, name: str, path: Path = "") -> list[str]:
+        """`path` starts at the volume's root. No symlink is followed."""
+        return self._client.list_snapshot_directory(
+            os.fsencode(volume), os.fsencode(name), os.fsencode(path))
+
+    def read_snapshot_file(
+        self, volume: Path, name: str, path: Path, offset: int, length: int
+    ) -> bytes:
+        """Returns fewer than `length` bytes only at the end of the file."""
+        _check_ranges(2**63 - 1, offset=offset, length=length)
+        return self._client.read_snapshot_file(
+            os.fsencode(volume), os.fsencode(name), os.fsencode(path), offset, length)
+
+    def hold_snapshot(self, volume: Path, name: str, holder: str) -> None:
+        """Prevents the snapshot's deletion until release_snapshot() with the same `holder`."""
+        self._client.hold_snapshot(os.fsencode(volume), os.fsencode(name), os.fsencode(holder))
+
+    def release_snapshot(self, volume: Path, name: str, holder: str) -> None:
+        self._client.release_snapshot(os.fsencode(volume), os.fsencode(name), os.fsencode(holder))
+
+    def create_snapshot(self, volume: Path, name: str) -> None:
+        """This and the following methods need admin_key_file in the configuration."""
+        self._client.create_snapshot(os.fsencode(volume), os.fsencode(name))
+
+    def delete_snapshot(self, volume: Path, name: str) -> None:
+        self._client.delete_snapshot(os.fsencode(volume), os.fsencode(name))
+
+    def set_snapshot_schedule(
+        self, volume: Path, *, hourly_count: int | None = None, daily_count: int | None = None
+    ) -> None:
+        """Sets how many snapshots to keep. None keeps a count, and 0 stops that schedule."""
+        _check_ranges(2**32 - 1, hourly_count=hourly_count, daily_count=daily_count)
+        self._client.set_snapshot_schedule(os.fsencode(volume), hourly_count, daily_count)

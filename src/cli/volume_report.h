@@ -1,9 +1,12 @@
 #pragma once
 
 #include "cli/output.h"
+#include "io/runtime/task.h"
 #include "proto/volume.pb.h"
 
 namespace quorumfs {
+
+struct ClusterConnection;
 
 // Returns `report` with "byte_limit" and "inode_limit", which are null if there is none.
 inline Json add_limits(Json report, const proto::QuotaLimits& limits) {
@@ -18,5 +21,8 @@ inline Json describe_volume(const std::string& path, const proto::VolumeRecord& 
                      {"is_converting", record.is_converting()}},
                     record.limits());
 }
+
+// Returns the usage and the snapshots of each volume, or null while they are unknown.
+Task<Json> collect_volumes(ClusterConnection& cluster);
 
 }  // namespace quorumfs

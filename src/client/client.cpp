@@ -122,6 +122,8 @@ Task<Result<FileAttributes>> Client::mutate_inode(proto::MutationRequest request
 
 Deadline Client::get_operation_deadline() const { return components_->get_operation_deadline(); }
 GroupClient& Client::get_group_client() { return components_->group_client; }
+DataPath& Client::get_data_path() { return components_->data_path; }
+
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }
 WriterRegistry& Client::get_writer_registry() { return components_->writer_registry; }
 PublishedTreeCache& Client::get_published_tree_cache() { return components_->published_trees; }

@@ -21,6 +21,7 @@ namespace proto {
 class Extent;
 class MutationRequest;
 }  // namespace proto
+class DataPath;
 class GroupClient;
 class LockManager;
 class MetadataSession;
@@ -143,6 +144,7 @@ class Client {
   PublishedTreeCache& get_published_tree_cache();
   MetadataSession& get_metadata_session();
   GroupClient& get_group_client();
+  DataPath& get_data_path();
   // For the operations in subdirectories of client/. Returns the attributes of the response.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
   Deadline get_operation_deadline() const;

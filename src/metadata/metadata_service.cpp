@@ -7,6 +7,7 @@
 #include "metadata/proposal.h"
 #include "metadata/queries/read_handlers.h"
 #include "metadata/queue_timeouts.h"
+#include "metadata/snapshots/snapshot_service.h"
 #include "metadata/volumes/volume_service.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/repair_methods.h"
@@ -32,7 +33,8 @@ Task<Result<proto::BranchResponse>> handle_prepare_branch(Replica& replica,
   add_repair_state(*partition.get_context().cluster_view.get_map(), command);
   Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
       replica, std::move(command), request_context.deadline);
-  if (response) response->set_format_version(partition.get_format_version());
+  if (!response) co_return response;
+  response->set_format_version(partition.get_format_version());
   co_return response;
 }
 
@@ -49,6 +51,7 @@ Task<Result<proto::BranchResponse>> handle_finish_branch(Replica& replica,
     }
   }
   proto::PartitionCommand command;
+  command.set_cut_id(request.transaction().cut_id());
   *command.mutable_finish_branch() = std::move(request);
   add_repair_state(*partition.get_context().cluster_view.get_map(), command);
   Result<proto::BranchResponse> response = co_await propose_command<proto::BranchResponse>(
@@ -216,6 +219,7 @@ void MetadataService::register_with(GroupHost& group_host) {
   });
   register_read_handlers(group_host);
   register_volume_handlers(group_host);
+  register_snapshot_handlers(group_host);
   for (const auto& method : {kMutate, kCommit, kRepeatMutation, kAbort}) {
     const auto handler = method.id == kRepeatMutation.id
                              ? &MutationHandler::handle_repeated_mutation

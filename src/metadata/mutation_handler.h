@@ -7,6 +7,7 @@
 #include "cluster/cluster_view.h"
 #include "metadata/operations/operation.h"
 #include "metadata/removal_throttle.h"
+#include "metadata/snapshots/cut_checker.h"
 #include "metadata/transactions/conflict_queues.h"
 #include "replication/replica.h"
 #include "rpc/rpc_server.h"
@@ -66,6 +67,7 @@ class MutationHandler {
   absl::node_hash_map<MutationId, WaitQueue> running_commits_;
   std::multimap<MutationId, Deadline> attempt_deadlines_;
   ConflictQueueTable conflict_queues_;
+  CutChecker cut_checker_{partition_};
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;

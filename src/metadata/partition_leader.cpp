@@ -7,6 +7,7 @@
 #include "metadata/format_version.h"
 #include "metadata/lease_migration/lease_migrator.h"
 #include "metadata/proposal.h"
+#include "metadata/snapshots/snapshot_service.h"
 #include "metadata/volumes/volume_service.h"
 #include "protocol/claim_timing.h"
 #include "protocol/metadata_methods.h"
@@ -47,6 +48,7 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   tasks.spawn(report_usage(partition_));
   if (usage_aggregator_) tasks.spawn(usage_aggregator_->run_background_work());
   tasks.spawn(delete_unclaimed_files());
+  tasks.spawn(maintain_snapshots(partition_));
   // A pause of the holder can begin just before a renewal is due.
   const Duration lock_timeout = context_.options.lock_timeout;
   tasks.spawn(expire_holders(

@@ -39,6 +39,8 @@ class PartitionService final : public Partition {
   Runtime& get_runtime() const { return replica_.get_runtime(); }
   MutationHandler& get_mutation_handler() { return mutation_handler_; }
   DirectoryMoveQueue& get_directory_move_queue() { return directory_move_queue_; }
+  // Notified when a proposal of this node has changed the catalog of snapshots.
+  WaitQueue& get_snapshot_catalog_queue() { return snapshot_catalog_changed_; }
 
   // Runs a PartitionLeader until it is cancelled, at the end of the term.
   Task<void> lead_partition(RpcClient& rpc_client, RpcServer& rpc_server);
@@ -62,6 +64,7 @@ class PartitionService final : public Partition {
   DirectoryMoveQueue directory_move_queue_;
   MutationHandler mutation_handler_{*this};
   PartitionLeader* leader_ = nullptr;
+  WaitQueue snapshot_catalog_changed_;
   // An epoch and when this replica knew it at the latest.
   Epoch observed_epoch_ = 0;
   TimePoint epoch_observation_time_;

@@ -5,6 +5,8 @@ namespace {
 
 using Request = proto::MutationRequest;
 
+}  // namespace
+
 InodeId get_routing_inode(const proto::MutationRequest& request) {
   switch (request.operation_case()) {
     case Request::kCreateInode:
@@ -23,8 +25,6 @@ InodeId get_routing_inode(const proto::MutationRequest& request) {
       return find_mutated_handle(request).value_or(FileHandle{kRootInodeId, 0}).inode_id;
   }
 }
-
-}  // namespace
 
 std::optional<FileHandle> find_mutated_handle(const proto::MutationRequest& request) {
   switch (request.operation_case()) {

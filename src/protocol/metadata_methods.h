@@ -33,6 +33,9 @@ inline constexpr size_t kMaxSessionResultCount = 65536;
 // How often a client renews its locks within MetadataOptions::lock_timeout.
 inline constexpr int kLockRenewalsPerTimeout = 10;
 
+// Returns the (source) directory for an operation on entries, and otherwise the changed inode.
+InodeId get_routing_inode(const proto::MutationRequest& request);
+
 // Returns the partition that must receive `request`: that of the (source) directory for operations
 // on entries, and that of the inode otherwise. An AbortMutation goes where its mutation went.
 PartitionId get_mutation_partition(const proto::MutationRequest& request);

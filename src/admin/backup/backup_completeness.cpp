@@ -78,6 +78,9 @@ void BackupCompleteness::add_row(PartitionSummary& partition, std::string_view k
     }
     case keys::kExtentTag:
       return partition.references.expected.add_rows(key.substr(1));
+    case keys::kPreservedRowTag:
+      if (!encoded_id.starts_with(keys::kExtentTag)) return;
+      return partition.references.expected.add_rows(key.substr(2));
     case keys::kInodeTag:
       return add_inode(partition, encoded_id, value);
     case keys::kHeaderTag:

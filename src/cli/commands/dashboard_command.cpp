@@ -6,13 +6,11 @@
 #include "cli/volume_report.h"
 #include "dashboard_files.h"
 #include "node/http_server.h"
-#include "protocol/volume_methods.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kSampleInterval = 2s;
-constexpr Duration kVolumeQueryTimeout = 1s;
 constexpr size_t kMaxSampleCount = 30min / kSampleInterval;
 // Exceeds the time for a sample of a large cluster whose nodes do not answer.
 constexpr Duration kSampleLifetime = 20s;
@@ -33,22 +31,6 @@ std::optional<HttpResponse> find_resource(std::string_view path, const Published
   const std::shared_ptr<const Sample> sample = state;
   const bool is_current = std::chrono::steady_clock::now() < sample->expiry_time;
   return HttpResponse{"application/json", is_current ? sample->json : "null"};
-}
-
-// Returns null while the usage is unknown.
-Task<Json> collect_volumes(ClusterConnection& cluster) {
-  if (!cluster.view.check_feature(kVolumesFeature)) co_return Json::array();
-  const Result<proto::VolumeStatusList> list = co_await cluster.group_client.call(
-      kCatalogPartitionId, kGetVolumeStatus, {}, cluster.get_deadline(kVolumeQueryTimeout),
-      {.is_read_only = true});
-  if (!list) co_return Json();
-  Json volumes = Json::array();
-  for (const proto::VolumeStatus& status : list->volumes()) {
-    Json& volume = volumes.emplace_back(describe_volume(status.path(), status.record()));
-    volume["used_bytes"] = status.byte_count();
-    volume["inode_count"] = status.inode_count();
-  }
-  co_return volumes;
 }
 
 Task<void> publish_samples(ClusterConnection& cluster, PublishedState& published_state) {

@@ -2,6 +2,7 @@
 
 #include "cli/retention_report.h"
 #include "cli/status_report.h"
+#include "cli/volume_report.h"
 #include "cli/version_report.h"
 #include "common/stripe_geometry.h"
 
@@ -68,6 +69,25 @@ std::string_view format_verdict(const Json& report) {
   return report["is_healthy"] ? "healthy" : "degraded";
 }
 
+// Returns null if `volumes` is null.
+Json sum_snapshots(const Json& volumes) {
+  Json sums;
+  for (const Json& volume : volumes) {
+    for (const char* key : {"snapshot_count", "damaged_snapshot_count", "preserved_bytes"}) {
+      const uint64_t sum = sums.contains(key) ? sums[key].get<uint64_t>() : 0;
+      sums[key] = sum + volume[key].get<uint64_t>();
+    }
+  }
+  return sums;
+}
+
+std::string format_snapshots(const Json& sums) {
+  if (sums.is_null()) return "unknown";
+  if (sums["snapshot_count"] == 0 && sums["preserved_bytes"] == 0) return "none";
+  return fmt::format("{} listed, {} damaged; {} of file data preserved", format_cell(sums["snapshot_count"]),
+                     format_cell(sums["damaged_snapshot_count"]), format_bytes(sums["preserved_bytes"]));
+}
+
 void print_summary(const Json& report) {
   const Json& nodes = report["nodes"];
   const auto count_state = [&](const char* state) {
@@ -83,6 +103,7 @@ void print_summary(const Json& report) {
                     count_state("dead"), report["slow_nodes"].size())},
        {"Capacity", format_capacity(report["capacity"])},
        {"Backups", format_retention_summary(report["retention"])},
+       {"Snapshots", format_snapshots(report["snapshots"])},
        {"Redundancy", format_redundancy(report["backfill"])},
        {"Backfill", format_missing_bytes(report, "debt", "of debt")},
        {"Repair", format_missing_bytes(report, "repair", "to rebuild")}});
@@ -150,7 +171,12 @@ class StatusCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    const Json report = co_await collect_status_report(cluster, /*covers_latest_writes=*/true);
+    std::optional<Json> volumes;
+    TaskScope scope(cluster.loop);
+    scope.spawn(detail::store_result(collect_volumes(cluster), volumes));
+    Json report = co_await collect_status_report(cluster, /*covers_latest_writes=*/true);
+    co_await scope.join();
+    report["snapshots"] = sum_snapshots(volumes.value_or(Json()));
     if (is_json_) {
       print_json(report);
       co_return {};

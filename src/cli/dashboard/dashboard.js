@@ -151,12 +151,12 @@ function getUsedFraction(volume) {
   return Math.max(divideByLimit(volume.used_bytes, volume.byte_limit), divideByLimit(volume.inode_count, volume.inode_limit));
 }
 
-// `volumes` is null while their usage is unknown. A root volume without limits is not shown alone.
+// `volumes` is null while their usage is unknown. A root volume without limits or snapshots is not shown alone.
 function renderVolumes(volumes) {
   const createRow = (attributes, ...texts) =>
       createElement('tr', attributes, ...texts.map((text) => createElement('td', {}, text)));
   if (volumes === null) return updateChildren('volumes', [createRow({}, 'unknown')]);
-  getElement('volumes-section').hidden = volumes.every((volume) => volume.volume_id === 0 && getUsedFraction(volume) < 0);
+  getElement('volumes-section').hidden = volumes.every((volume) => volume.volume_id === 0 && getUsedFraction(volume) < 0 && volume.snapshot_count === 0);
   volumes.sort((left, right) => getUsedFraction(right) - getUsedFraction(left) || right.used_bytes - left.used_bytes);
   const rows = volumes.slice(0, MAX_VOLUME_COUNT).map((volume) => {
     const fraction = getUsedFraction(volume);
@@ -164,7 +164,9 @@ function renderVolumes(volumes) {
         (volume.path ?? `volume ${volume.volume_id}`) + (volume.is_converting ? ' (converting)' : ''),
         formatBytes(volume.used_bytes), volume.byte_limit === null ? 'none' : formatBytes(volume.byte_limit),
         formatNumber(volume.inode_count), volume.inode_limit === null ? 'none' : formatNumber(volume.inode_limit),
-        fraction < 0 ? '\u2013' : `${formatNumber(100 * fraction)}%`);
+        fraction < 0 ? '\u2013' : `${formatNumber(100 * fraction)}%`,
+        formatNumber(volume.snapshot_count), formatBytes(volume.preserved_bytes),
+        volume.newest_snapshot_time_ms === null ? '\u2013' : new Date(volume.newest_snapshot_time_ms).toLocaleString('en-GB'));
   });
   if (volumes.length > MAX_VOLUME_COUNT) rows.push(createRow({}, `and ${volumes.length - MAX_VOLUME_COUNT} more`));
   updateChildren('volumes', rows);

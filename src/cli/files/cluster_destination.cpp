@@ -100,6 +100,13 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
 Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
                                                      CopiedMetadata metadata,
                                                      ContentsWriter write_contents) {
+  if (keeps_equal_files_) {
+    const auto file = co_await client_.look_up_entry(entry.directory_id, entry.name);
+    if (file && file->is_regular_file() && file->size == metadata.attributes.size &&
+        file->mtime_ns == metadata.attributes.mtime_ns) {
+      co_return file->handle.inode_id;
+    }
+  }
   InodeTemplate inode = make_inode_template(metadata);
   inode.registers_writer = true;
   std::optional<FileHandle> write_once_file;
@@ -149,6 +156,10 @@ Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry en
 
 Task<Result<void>> ClusterDestination::store_hard_link(DestinationEntry entry,
                                                        std::string target_path, InodeId target_id) {
+  if (keeps_equal_files_) {
+    const auto file = co_await client_.look_up_entry(entry.directory_id, entry.name);
+    if (file && file->handle.inode_id == target_id) co_return {};
+  }
   const auto create = [&](const std::string& name) {
     return client_.create_hard_link(target_id, entry.directory_id, name);
   };

@@ -41,6 +41,9 @@ class ClusterDestination final : public TreeDestination {
   explicit ClusterDestination(Client& client, bool preserves_buffering = false)
       : client_(client), writer_(client.get_runtime()), preserves_buffering_(preserves_buffering) {}
 
+  // An existing file then stays if it has the size and mtime of its source.
+  void keep_equal_files() { keeps_equal_files_ = true; }
+
   bool needs_ordered_writes() const override { return false; }
   Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
                                    ContentsWriter write_contents) override;
@@ -60,6 +63,7 @@ class ClusterDestination final : public TreeDestination {
   Client& client_;
   ChunkWriter writer_;
   const bool preserves_buffering_;
+  bool keeps_equal_files_ = false;
 };
 
 }  // namespace quorumfs

@@ -2,6 +2,7 @@
 
 #include "client/metadata_session.h"
 #include "client/path_resolution.h"
+#include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
 #include "io/runtime/concurrent_loop.h"
 #include "protocol/directory_path_finder.h"
@@ -13,12 +14,6 @@ Result<VolumeId> get_volume_id(const FileAttributes& root, const std::string& pa
   if (root.is_volume_root()) return root.volume_id;
   return make_error(ErrorCode::kInvalidArgument,
                     "{} is not the root of a volume; see `quorumfs volume list`", path);
-}
-
-Task<Result<VolumeId>> resolve_volume(Client& client, const std::string& path) {
-  QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kVolumesFeature));
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes root, co_await resolve_path(client, path));
-  co_return get_volume_id(root, path);
 }
 
 Task<Result<proto::VolumeList>> read_catalog(Client& client) {
@@ -40,6 +35,12 @@ Result<void> check_volume_deletable(const proto::VolumeList& catalog, VolumeId v
 }
 
 }  // namespace
+
+Task<Result<VolumeId>> resolve_volume(Client& client, std::string path) {
+  QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kVolumesFeature));
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes root, co_await resolve_path(client, path));
+  co_return get_volume_id(root, path);
+}
 
 Task<Result<void>> create_volume(Client& client, std::string path, InodeTemplate root) {
   QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kVolumesFeature));
@@ -85,6 +86,7 @@ Task<Result<VolumeUsage>> get_volume_usage(Client& client, std::string path, boo
     QFS_CO_ASSIGN_OR_RETURN(const proto::GetUsageResponse response,
                             co_await client.get_metadata_session().send_query(
                                 partition_id, kGetUsage, request, client.get_operation_deadline()));
+    usage.preserved_bytes += response.preserved_bytes();
     for (const proto::UsageRow& row : response.rows()) {
       usage.total += UsageCounters::from_proto(row);
       if (row.has_uid()) usage.by_uid[row.uid()] += UsageCounters::from_proto(row);
@@ -126,6 +128,10 @@ Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* wal
   QFS_CO_ASSIGN_OR_RETURN(const proto::VolumeList catalog, co_await read_catalog(client));
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, check_volume_deletable(catalog, volume_id)));
 
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await list_snapshots(client, volume_id));
+  if (!list.snapshots().empty()) {
+    co_return make_error(ErrorCode::kBusy, "{}: the volume has {} snapshots", path, list.snapshots_size());
+  }
   if (walk != nullptr) {
     const VisitedEntry directory{
         nullptr, entry.directory_id, {entry.name, volume_id, S_IFDIR}, path};

@@ -20,9 +20,13 @@ struct VolumeDescription {
 struct VolumeUsage {
   VolumeId volume_id = kRootVolumeId;
   UsageCounters total;
+  // File data that only snapshots have. It is not part of `total`.
+  uint64_t preserved_bytes = 0;
   // Only if requested.
   std::map<uint32_t, UsageCounters> by_uid;
 };
+
+Task<Result<VolumeId>> resolve_volume(Client& client, std::string path);
 
 // Errors: kAlreadyExists; kNoSpace beyond kMaxVolumeCount.
 Task<Result<void>> create_volume(Client& client, std::string path, InodeTemplate root);
@@ -37,7 +41,7 @@ Task<Result<void>> set_volume_limits(Client& client, std::string path, std::opti
                                      std::optional<uint64_t> byte_limit,
                                      std::optional<uint64_t> inode_limit);
 // With `walk`, it removes the contents first.
-// Errors: kNotEmpty; kBusy for the root volume, nested volumes or an unfinished conversion.
+// Errors: kNotEmpty; kBusy for the root volume, snapshots, nested volumes or an unfinished conversion.
 Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* walk);
 
 }  // namespace quorumfs

@@ -153,8 +153,8 @@ Result<void> KernelRequest::reply_unreachable_mount() const {
 }
 
 RequestOrigin KernelRequest::get_origin() const {
-  return write_origin_.value_or(
-      RequestOrigin{context_.nodes.get_inode_id(node_id_), caller_.uid, caller_.pid});
+  const InodeId inode_id = is_snapshot_node(node_id_) ? context_.snapshot_nodes.get_node(node_id_).inode.inode_id : context_.nodes.get_inode_id(node_id_);
+  return write_origin_.value_or(RequestOrigin{inode_id, caller_.uid, caller_.pid});
 }
 
 bool KernelRequest::should_retry(const Error& error) {
@@ -209,7 +209,8 @@ bool KernelRequest::follows_timeout() const {
 void KernelRequest::record_timeout() {
   const TimePoint now = runtime_.get_time();
   if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
-  open_breaker(entry_);
+  // No mutation waits for the lock of a snapshot's inode.
+  if (!is_snapshot_node(node_id_)) open_breaker(entry_);
 }
 
 void KernelRequest::open_breaker(std::optional<EntryKey> entry) {

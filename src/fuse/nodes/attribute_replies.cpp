@@ -175,6 +175,25 @@ bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
   return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
 }
 
+// Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
+// get their answer without a metadata request.
+Result<void> check_attribute_namespace(const std::string& name) {
+  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
+}
+
+Result<void> reply_with_value(KernelRequest& request, const std::string& value,
+                              size_t buffer_size) {
+  if (buffer_size == 0) {
+    fuse_reply_xattr(request.get_raw_request(), value.size());
+  } else if (value.size() > buffer_size) {
+    fuse_reply_err(request.get_raw_request(), ERANGE);
+  } else {
+    fuse_reply_buf(request.get_raw_request(), value.data(), value.size());
+  }
+  return {};
+}
+
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {
   return {.mode = mode, .uid = request.get_caller().uid, .gid = request.get_caller().gid};
 }

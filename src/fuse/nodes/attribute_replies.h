@@ -44,6 +44,11 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
 void remember_lookup(const KernelRequest& request, MountNode& node);
 bool take_recent_lookup(const KernelRequest& request, MountNode& node);
 
+// Errors: kNotSupported unless extended attributes like `name` are stored.
+Result<void> check_attribute_namespace(const std::string& name);
+// For getxattr and listxattr. A `buffer_size` of 0 asks for the length.
+Result<void> reply_with_value(KernelRequest& request, const std::string& value, size_t buffer_size);
+
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode);
 
 }  // namespace quorumfs

@@ -4,7 +4,7 @@
 
 namespace quorumfs {
 
-NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + random_value / 2) {
+NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + random_value / 4) {
   nodes_by_id_[FUSE_ROOT_ID] =
       std::make_shared<MountNode>(MountNode{.node_id = FUSE_ROOT_ID,
                                             .handle = {kRootInodeId, 0},

@@ -210,13 +210,6 @@ KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t node_id)
   co_return Result<void>{};
 }
 
-// Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
-// get their answer without a metadata request.
-Result<void> check_attribute_namespace(const std::string& name) {
-  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
-  return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
-}
-
 // Returns whether the request's call has looked up the regular file `node` in the cluster. After
 // kFileGone, it may then use generation 0, because a recreation keeps the extended attributes.
 Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
@@ -247,19 +240,6 @@ Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNod
       co_return file.handle;
   }
   co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
-}
-
-// A `buffer_size` of 0 asks for the length.
-Result<void> reply_with_value(KernelRequest& request, const std::string& value,
-                              size_t buffer_size) {
-  if (buffer_size == 0) {
-    fuse_reply_xattr(request.get_raw_request(), value.size());
-  } else if (value.size() > buffer_size) {
-    fuse_reply_err(request.get_raw_request(), ERANGE);
-  } else {
-    fuse_reply_buf(request.get_raw_request(), value.data(), value.size());
-  }
-  return {};
 }
 
 // Reports a length, for TruncationFilter. No program sees it, because the kernel follows a

@@ -8,6 +8,7 @@
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/nodes/link_removal.h"
+#include "fuse/snapshots/snapshot_requests.h"
 
 namespace quorumfs {
 namespace {
@@ -92,7 +93,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
     stale_open = context.stale_opens.extract(found);
   }
-  QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, co_await fetch_entry(context, parent, name));
+  Result<PublishedEntry> fetched = co_await fetch_entry(context, parent, name);
+  if (name == kSnapshotDirectoryName &&
+      (fetched ? !fetched->attributes : fetched.error().code == ErrorCode::kNotFound)) {
+    co_return co_await reply_with_snapshot_directory(request, parent);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
   for (int attempt = 0;
        attempt < kMaxRecreationCount && found.attributes && found.attributes->may_need_recreation();
        ++attempt) {

@@ -6,7 +6,7 @@
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/file_extents.h"
 #include "maintenance/partition_calls.h"
-#include "protocol/metadata_methods.h"
+#include "protocol/snapshot_methods.h"
 
 namespace quorumfs {
 
@@ -36,6 +36,18 @@ Task<Result<void>> ExtentCheck::read_file_extents(InodeId inode_id) {
   co_return Result<void>();
 }
 
+Task<Result<void>> ExtentCheck::read_preserved_extents() {
+  proto::ScanPreservedExtentsRequest request;
+  do {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const proto::ScanPreservedExtentsResponse page,
+        co_await query_partition(group_client_, partition_id_, kScanPreservedExtents, request));
+    for (const proto::FileExtent& row : page.extents()) add_extent(row.inode_id(), row.extent());
+    request.set_start_key(page.resume_key());
+  } while (!request.start_key().empty());
+  co_return Result<void>();
+}
+
 void ExtentCheck::add_extent(InodeId inode_id, const proto::Extent& extent) {
   ++report_.extent_count;
   report_.extent_bytes += extent.length();
@@ -55,6 +67,7 @@ void ExtentCheck::add_extent(InodeId inode_id, const proto::Extent& extent) {
 }
 
 Task<Result<void>> ExtentCheck::compare_reverse_index(bool checks_leaks) {
+  QFS_CO_RETURN_IF_ERROR(co_await read_preserved_extents());
   SegmentRanges indexed_ranges;
   for (proto::ReferencePosition position;;) {
     QFS_CO_ASSIGN_OR_RETURN(

@@ -9,7 +9,7 @@
 
 namespace quorumfs {
 
-// Compares the extents of one partition's files with its reverse index. It keeps 16 bytes per
+// Compares the extents of one partition's files and snapshots with its reverse index. It keeps 16 bytes per
 // extent in memory.
 class ExtentCheck {
  public:
@@ -33,6 +33,7 @@ class ExtentCheck {
 
  private:
   Task<Result<void>> read_file_extents(InodeId inode_id);
+  Task<Result<void>> read_preserved_extents();
   void add_extent(InodeId inode_id, const proto::Extent& extent);
   void compare_segment(SegmentId segment_id, const RangeSet& indexed_ranges, bool checks_leaks);
 

@@ -87,8 +87,12 @@ uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
   for (const proto::Extent& replacement_extent : request.replacement_extents()) {
     const FileExtent replacement = FileExtent::from_proto(replacement_extent);
     for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
+      if (tables.snapshots.has_snapshots(inode.attributes().volume_id())) {
+        tables.extent_map.remap_range(inode, replacement.get_slice(range));
+      } else {
       tables.extent_map.clear_range(inode, range, removal_limit);
       tables.extent_map.add_extent(inode, replacement.get_slice(range));
+      }
       swapped_bytes += range.get_length();
     }
   }
@@ -96,6 +100,57 @@ uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
     proto::InodeAttributes& attributes = *inode.mutable_attributes();
     attributes.set_version(attributes.version() + 1);
     attributes.set_rewrite_version(attributes.version());
+  }
+  return swapped_bytes;
+}
+
+// Returns the number of swapped bytes.
+uint64_t swap_preserved_extent(PartitionTables& tables, const PreservedExtent& preserved,
+                               const proto::SwapExtentsRequest& request) {
+  RangeSet unchanged_ranges;
+  for (const proto::Extent& expected : request.expected_extents()) {
+    const FileExtent overlap = FileExtent::from_proto(expected).get_slice(preserved.extent.get_range());
+    if (overlap.length > 0 && overlap == preserved.extent.get_slice(overlap.get_range())) {
+      unchanged_ranges.add(overlap.get_range());
+    }
+  }
+  std::vector<FileExtent> parts;
+  uint64_t next_offset = 0;
+  uint64_t swapped_bytes = 0;
+  for (const proto::Extent& replacement_extent : request.replacement_extents()) {
+    const FileExtent replacement = FileExtent::from_proto(replacement_extent);
+    for (const Range range : unchanged_ranges.get_intersection(replacement.get_range())) {
+      parts.push_back(preserved.extent.get_slice({next_offset, range.begin}));
+      parts.push_back(replacement.get_slice(range));
+      next_offset = range.end;
+      swapped_bytes += range.get_length();
+    }
+  }
+  if (parts.empty()) return 0;
+  parts.push_back(preserved.extent.get_slice({next_offset, UINT64_MAX}));
+  tables.extents.erase_preserved_extent(preserved);
+  for (const FileExtent& part : parts) {
+    if (part.length == 0) continue;
+    tables.extents.insert_preserved_extent({preserved.layer, part, preserved.lifetime});
+  }
+  return swapped_bytes;
+}
+
+// Returns the number of swapped bytes.
+uint64_t swap_preserved_extents(PartitionTables& tables, const proto::SwapExtentsRequest& request) {
+  if (tables.header.preserved_extent_count() == 0) return 0;
+  std::set<ReferencePosition> stripes;
+  for (const proto::Extent& extent : request.expected_extents()) {
+    stripes.emplace(extent.segment_id(), extent.fragment_offset());
+  }
+  uint64_t swapped_bytes = 0;
+  for (const ReferencePosition& stripe : stripes) {
+    for (const PreservedExtent& preserved :
+         tables.extents.list_preserved_extents(request.inode_id(), stripe)) {
+      // The parts of a row that awaits its erasure could lie behind the deletion's cursor.
+      if (!tables.snapshots.is_visible(preserved.lifetime)) continue;
+      swapped_bytes += swap_preserved_extent(tables, preserved, request);
+    }
   }
   return swapped_bytes;
 }
@@ -147,6 +202,7 @@ Result<proto::SwapExtentsResponse> swap_extents(PartitionTables& tables,
        tables.retained_files.list_claimed_generations(request.inode_id())) {
     swapped_bytes += swap_inode_extents(tables, inode_id, request, SIZE_MAX);
   }
+  swapped_bytes += swap_preserved_extents(tables, request);
   if (swapped_bytes > 0 && tables.log_revision >= LogRevision::kCurrent) {
     std::set<SegmentId> old_segment_ids;
     for (const auto& extent : request.expected_extents())

@@ -25,6 +25,7 @@ proto::MutationResponse remove_local_entries(const Mutation& mutation, Partition
   proto::Transaction transaction;
   set_log_revision(transaction, mutation.log_revision);
   transaction.set_time_ns(mutation.time_ns);
+  transaction.set_cut_id(tables.header.cut_id());
   *transaction.mutable_principal() = mutation.principal;
   *transaction.mutable_request()->mutable_session() = mutation.request.session();
   proto::RemoveEntry& removal = *transaction.mutable_request()->mutable_remove_entry();

@@ -30,7 +30,7 @@ Result<Step> read_entry_step(const PartitionTables& tables, InodeId directory_id
 Result<void> apply_entry_step(PartitionTables& tables, const Step& step, int64_t time_ns) {
   InodeUpdate directory(tables, step.inode_id());
   QFS_RETURN_IF_ERROR(check_directory(directory.find_record(), step.inode_id()));
-  directory.replace_entry(step, time_ns);
+  directory.replace_entry(step, time_ns, tables.header.cut_id());
   return {};
 }
 

@@ -8,6 +8,7 @@
 #include "metadata/partition_leader.h"
 #include "metadata/queries/consistency_queries.h"
 #include "metadata/queries/partition_queries.h"
+#include "metadata/queries/query_registration.h"
 #include "metadata/sessions/leased_read.h"
 #include "metadata/transactions/key_lock_waits.h"
 #include "protocol/metadata_methods.h"
@@ -182,21 +183,6 @@ void register_leased_read(GroupHost& group_host, GroupMethod<Request, Response> 
                         RequestContext request_context) {
         return run_leased_read<Response>(replica, partition, std::move(request),
                                          std::move(request_context), handler);
-      });
-}
-
-// Answers with query(tables, request[, time_slice]) after a read barrier, on any replica.
-template <typename Request, typename Response, typename Query>
-void register_query(GroupHost& group_host, GroupMethod<Request, Response> method, Query query) {
-  group_host.register_read_handler<PartitionService>(
-      method,
-      [query](Replica& replica, Partition& partition, Request request,
-              RequestContext) -> Task<Result<Response>> {
-        if constexpr (std::is_invocable_v<Query, const PartitionTables&, Request, TimeSlice>) {
-          co_return query(partition.get_tables(), request, TimeSlice(replica.get_runtime()));
-        } else {
-          co_return query(partition.get_tables(), request);
-        }
       });
 }
 

@@ -34,15 +34,16 @@ ExtentMap::ExtentMap(GroupStore& store, ExtentStore& extents,
   store_.scan(keys::get_tag_begin(keys::kGarbageTag), keys::get_tag_end(keys::kGarbageTag),
               [&](std::string_view key, std::string_view value) {
                 keys::KeyParser parser(key);
+VarintReader reader(value);
                 garbage_[{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>(),
-                          parser.read_integer<uint64_t>()}] = VarintReader(value).read_varint();
+                          parser.read_integer<uint64_t>()}] = {reader.read_varint(), reader.read_optional_varint(), reader.read_optional_varint()};
                 return true;
               });
 }
 
 ExtentMap::SectionList ExtentMap::list_sections(const proto::InodeRecord& inode, Range range) {
   SectionList sections;
-  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin)};
+  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin), inode.attributes().volume_id(), inode.birth_id()};
   for (auto next_region = find_next_region(inode, range.begin); range.begin < range.end;
        ++next_region) {
     const bool is_last = next_region == inode.regions().end();
@@ -88,6 +89,50 @@ void ExtentMap::scan_range(const proto::InodeRecord& inode, Range range,
                             return should_continue = visitor(extent.get_slice(range));
                           });
     if (!should_continue) return;
+  }
+}
+
+uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id,
+                                        Range range, ExtentList& extents) const {
+  int live_row_budget = kMaxExtentPageLength / 2;
+  int preserved_row_budget = kMaxExtentPageLength / 2;
+  std::vector<FileExtent> visible_extents;
+  for (const Section& section :
+       list_sections(inode, {range.begin, std::min(range.end, inode.attributes().size())})) {
+    if (section.range.begin >= range.end) break;
+    extents_.scan_extents(section.layer, section.range, UINT64_MAX, [&](const FileExtent& extent) {
+      if (extents_.get_birth_id(section.layer, extent) < snapshot_id) {
+        visible_extents.push_back(extent.get_slice(section.range));
+      }
+      if (--live_row_budget > 0) return true;
+      range.end = std::min(section.range.end, extent.get_end());
+      return false;
+    });
+    extents_.scan_preserved_extents(
+        section.layer, section.range.begin, [&](const PreservedExtent& preserved) {
+          const uint64_t end = preserved.extent.get_end();
+          const bool is_visible = preserved.lifetime.contains(snapshot_id);
+          if (is_visible) visible_extents.push_back(preserved.extent.get_slice(section.range));
+          if (--preserved_row_budget <= 0) range.end = std::min({range.end, section.range.end, end});
+          // A visible extent can begin before an invisible one and end after it.
+          return end < std::min(range.end, section.range.end) + (is_visible ? 0 : kMaxStripeLength);
+        });
+  }
+  std::ranges::sort(visible_extents, {}, &FileExtent::file_offset);
+  for (const FileExtent& extent : visible_extents) {
+    const FileExtent slice = extent.get_slice(range);
+    if (slice.length > 0) slice.copy_to_proto(*extents.Add());
+  }
+  return range.end;
+}
+
+void ExtentMap::remap_range(const proto::InodeRecord& inode, const FileExtent& replacement) {
+  const proto::InodeAttributes& attributes = inode.attributes();
+  rewrite_history_.record_rewrite(attributes.inode_id(), attributes.rewrite_version(),
+                                  replacement.get_range());
+  for (const Section& section : list_sections(inode, replacement.get_range())) {
+    extents_.remap_range(section.layer, replacement.get_slice(section.range),
+                         std::min(section.region_end, attributes.size()));
   }
 }
 
@@ -176,7 +221,7 @@ uint32_t ExtentMap::choose_empty_layer(proto::InodeRecord& inode,
 bool ExtentMap::has_garbage(ExtentLayer layer, Range range) const {
   const auto found = garbage_.upper_bound({layer.inode_id, layer.index, range.begin});
   return found != garbage_.upper_bound({layer.inode_id, layer.index, UINT64_MAX}) &&
-         found->second < range.end;
+         found->second.begin < range.end;
 }
 
 void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
@@ -184,9 +229,12 @@ void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
   if (range.get_length() == 0) {
     store_.erase(key);
     garbage_.erase({layer.inode_id, layer.index, range.end});
-  } else {
+  } else if (layer.cut_id == 0) {
     store_.put(key, encode_varints(range.begin));
-    garbage_[{layer.inode_id, layer.index, range.end}] = range.begin;
+    garbage_[{layer.inode_id, layer.index, range.end}] = {range.begin};
+  } else {
+    store_.put(key, encode_varints(range.begin, layer.volume_id, layer.cut_id));
+    garbage_[{layer.inode_id, layer.index, range.end}] = {range.begin, layer.volume_id, layer.cut_id};
   }
   statistics_.set_garbage_range_count(garbage_.size());
 }
@@ -200,8 +248,9 @@ size_t ExtentMap::collect_garbage(proto::InodeRecord* inode, size_t removal_limi
   // Starting the scan of a range costs about as much as removing this many extents.
   constexpr size_t kRangeCost = 4;
   const auto [inode_id, layer_index, end] = garbage_.begin()->first;
-  const ExtentLayer layer{inode_id, layer_index};
-  const Range range{garbage_.begin()->second, end};
+  const Garbage garbage = garbage_.begin()->second;
+  const ExtentLayer layer{inode_id, layer_index, garbage.volume_id, garbage.cut_id};
+  const Range range{garbage.begin, end};
   std::vector<FileExtent> removals;
   extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
     removals.push_back(extent);

@@ -19,7 +19,8 @@ namespace quorumfs {
 // collect_garbage() removes in batches. No extent crosses the bounds of a region or garbage range.
 //
 // The methods maintain the inode's regions and `allocated_bytes`, and no other attribute. They
-// rely on the file having no live extent beyond its `size`.
+// rely on the file having no live extent beyond its `size`. The snapshots up to the inode's
+// `birth_id` keep the extents that a change removes.
 class ExtentMap {
  public:
   // The most extents that a change removes at once. Part of the replicated logic.
@@ -31,12 +32,21 @@ class ExtentMap {
   void scan_range(const proto::InodeRecord& inode, Range range,
                   absl::FunctionRef<bool(const FileExtent&)> visitor) const;
 
+  // Adds the extents that the snapshot has in a non-empty prefix of `range` to `extents`, in order and
+  // trimmed. `inode` is the snapshot's version. Returns the end of that prefix.
+  uint64_t read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id, Range range,
+                               ExtentList& extents) const;
+
   const RewriteHistory& get_rewrite_history() const { return rewrite_history_; }
 
   // Makes `range` a hole. Call it before raising the inode's `rewrite_version`.
   void clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit = kRemovalLimit);
   // The extent's range must be a hole.
   void add_extent(proto::InodeRecord& inode, const FileExtent& extent);
+  // Like clear_range() and add_extent() for a copy of the same data, which snapshots then use too.
+  // The extent's range must have no hole.
+  void remap_range(const proto::InodeRecord& inode, const FileExtent& replacement);
+
   // Gives all extents of `source` to the new inode `target`, whose `original_inode_id` is its id.
   // New layers belong to `source`, so `target` may gain extents only where clear_range() had no
   // limit.
@@ -59,6 +69,13 @@ class ExtentMap {
   // The inode, layer index and end of a garbage range.
   using GarbageKey = std::tuple<InodeId, uint32_t, uint64_t>;
 
+  struct Garbage {
+    uint64_t begin = 0;
+    // As in the ExtentLayer of the change that made the garbage.
+    VolumeId volume_id = kRootVolumeId;
+    SnapshotId cut_id = 0;
+  };
+
   static SectionList list_sections(const proto::InodeRecord& inode, Range range);
   static void assign_layer(proto::InodeRecord& inode, Range range, uint32_t layer_index);
 
@@ -74,8 +91,8 @@ class ExtentMap {
   GroupStore& store_;
   ExtentStore& extents_;
   proto::PartitionStatistics& statistics_;
-  // The begin of every garbage range. A scan of the store would pass over all finished ranges.
-  std::map<GarbageKey, uint64_t> garbage_;
+  // Every garbage range. A scan of the store would pass over all finished ranges.
+  std::map<GarbageKey, Garbage> garbage_;
   RewriteHistory rewrite_history_;
 };
 

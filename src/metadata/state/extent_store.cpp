@@ -33,7 +33,7 @@ void read_lengths(VarintReader& reader, uint64_t end, FileExtent& extent) {
   extent.file_offset = end - extent.length;
 }
 
-FileExtent decode_extent(std::string_view key, std::string_view value) {
+FileExtent decode_extent(std::string_view key, std::string_view value, SnapshotId* birth_id = nullptr) {
   FileExtent extent;
   VarintReader reader(value);
   read_lengths(reader, decode_key_integer<uint64_t>(key, key.size() - sizeof(uint64_t)), extent);
@@ -41,19 +41,43 @@ FileExtent decode_extent(std::string_view key, std::string_view value) {
   const Epoch epoch = reader.read_varint();
   extent.segment_id = make_segment_id(owner, epoch, reader.read_varint());
   extent.fragment_offset = reader.read_varint();
+  if (birth_id != nullptr) *birth_id = reader.read_optional_varint();
   return extent;
+}
+
+std::string encode_lengths(const FileExtent& extent) {
+  return encode_varints(extent.length, extent.stripe_length - extent.length,
+                        extent.stripe_data_offset);
+}
+
+std::string encode_stripe_position(const FileExtent& extent) {
+  return encode_varints(get_segment_owner(extent.segment_id), get_segment_epoch(extent.segment_id),
+                        extent.segment_id & kMaxSegmentCounter, extent.fragment_offset);
+}
+
+std::string make_preserved_reference_key(const PreservedExtent& preserved) {
+  return encode_key(std::string_view(make_reference_key(preserved.layer, preserved.extent)),
+                    preserved.lifetime.death_id);
 }
 
 }  // namespace
 
+PreservedExtent PreservedExtent::from_row(const PreservedRow& row) {
+  keys::KeyParser parser(row.key);
+  return {{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()},
+          decode_extent(row.key, row.value),
+          row.lifetime};
+}
+
 void ExtentStore::insert_extent(ExtentLayer layer, const FileExtent& extent) {
-  const std::string lengths = encode_varints(extent.length, extent.stripe_length - extent.length,
-                                             extent.stripe_data_offset);
-  store_.put(
-      make_extent_key(layer, extent.get_end()),
-      lengths + encode_varints(get_segment_owner(extent.segment_id),
-                               get_segment_epoch(extent.segment_id),
-                               extent.segment_id & kMaxSegmentCounter, extent.fragment_offset));
+  put_extent(layer, extent, snapshots_.get_stamp(layer.volume_id, layer.cut_id));
+}
+
+void ExtentStore::put_extent(ExtentLayer layer, const FileExtent& extent, SnapshotId birth_id) {
+  const std::string lengths = encode_lengths(extent);
+  std::string value = lengths + encode_stripe_position(extent);
+  if (birth_id != 0) value += encode_varints(birth_id);
+  store_.put(make_extent_key(layer, extent.get_end()), std::move(value));
   store_.put(make_reference_key(layer, extent), lengths);
   statistics_.set_extent_count(statistics_.extent_count() + 1);
   statistics_.set_extent_bytes(statistics_.extent_bytes() + extent.length);
@@ -67,14 +91,91 @@ void ExtentStore::erase_extent(ExtentLayer layer, const FileExtent& extent) {
 }
 
 void ExtentStore::remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range) {
+  // Every future snapshot sees the remainders, so only the present ones need their birth id.
+  const RowLifetime lifetime{
+      layer.volume_id, snapshots_.has_snapshots(layer.volume_id) ? get_birth_id(layer, extent) : 0,
+      snapshots_.get_stamp(layer.volume_id, layer.cut_id)};
   erase_extent(layer, extent);
+  if (!lifetime.is_empty() && range.get_length() > 0) {
+    insert_preserved_extent({layer, extent.get_slice(range), lifetime});
+  }
   for (const Range kept_range : {Range{0, range.begin}, Range{range.end, UINT64_MAX}}) {
     const FileExtent remainder = extent.get_slice(kept_range);
-    if (remainder.length > 0) insert_extent(layer, remainder);
+    if (remainder.length > 0) put_extent(layer, remainder, lifetime.birth_id);
   }
   if (range.get_length() > 0) {
     store_.put(make_hint_key(extent.segment_id), encode_varints(log_index_));
   }
+}
+
+void ExtentStore::remap_range(ExtentLayer layer, const FileExtent& replacement,
+                              uint64_t end_limit) {
+  std::vector<FileExtent> old_extents;
+  scan_extents(layer, replacement.get_range(), end_limit, [&](const FileExtent& extent) {
+    old_extents.push_back(extent);
+    return true;
+  });
+  layer.cut_id = 0;
+  std::map<SnapshotId, RangeSet> ranges_by_birth_id;
+  for (const FileExtent& extent : old_extents) {
+    ranges_by_birth_id[get_birth_id(layer, extent)].add(extent.get_range());
+    remove_extent_part(layer, extent, replacement.get_range());
+  }
+  for (const auto& [birth_id, ranges] : ranges_by_birth_id) {
+    for (const Range range : ranges) put_extent(layer, replacement.get_slice(range), birth_id);
+  }
+}
+
+void ExtentStore::insert_preserved_extent(const PreservedExtent& preserved) {
+  const auto& [layer, extent, lifetime] = preserved;
+  const std::string lengths = encode_lengths(extent);
+  put_preserved_row(store_, {make_extent_key(layer, extent.get_end()),
+                             lengths + encode_stripe_position(extent), lifetime});
+  store_.put(make_preserved_reference_key(preserved), lengths);
+  snapshots_.count_preserved_extent(lifetime.volume_id, extent.length, 1);
+}
+
+void ExtentStore::erase_preserved_extent(const PreservedExtent& preserved) {
+  const auto& [layer, extent, lifetime] = preserved;
+  erase_preserved_row(store_, make_extent_key(layer, extent.get_end()), lifetime);
+  store_.erase(make_preserved_reference_key(preserved));
+  store_.put(make_hint_key(extent.segment_id), encode_varints(log_index_));
+  snapshots_.count_preserved_extent(lifetime.volume_id, extent.length, -1);
+}
+
+std::vector<PreservedExtent> ExtentStore::list_preserved_extents(InodeId inode_id,
+                                                                 ReferencePosition position) const {
+  const std::string prefix =
+      encode_key(keys::kReferenceTag, position.first, position.second, inode_id);
+  const std::string row_prefix = make_preserved_prefix(encode_key(keys::kExtentTag, inode_id));
+  std::vector<PreservedExtent> extents;
+  store_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    // Both keys end with the layer, the extent's end and, unless the extent is live, its death id.
+    const std::string_view suffix = key.substr(prefix.size());
+    if (suffix.size() == sizeof(uint32_t) + sizeof(uint64_t)) return true;
+    const std::string row_key = encode_key(row_prefix, suffix);
+    if (const auto value = store_.get(row_key)) {
+      extents.push_back(PreservedExtent::from_row(parse_preserved_row(row_key, *value)));
+    }
+    return true;
+  });
+  return extents;
+}
+
+void ExtentStore::scan_preserved_extents(
+    ExtentLayer layer, uint64_t offset,
+    absl::FunctionRef<bool(const PreservedExtent&)> visitor) const {
+  scan_preserved_rows(
+      store_, make_preserved_prefix(make_extent_key(layer, offset + 1)),
+      make_preserved_prefix(make_extent_key(layer, UINT64_MAX)),
+      [&](const PreservedRow& row) { return visitor(PreservedExtent::from_row(row)); });
+}
+
+SnapshotId ExtentStore::get_birth_id(ExtentLayer layer, const FileExtent& extent) const {
+  const auto key = make_extent_key(layer, extent.get_end());
+  SnapshotId birth_id = 0;
+  if (const auto value = store_.get_view(key)) decode_extent(key, *value, &birth_id);
+  return birth_id;
 }
 
 void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "metadata/snapshots/preserved_rows.h"
 #include "proto/partition.pb.h"
 #include "protocol/file_extent.h"
 #include "replication/group_store.h"
@@ -20,6 +21,18 @@ inline uint64_t get_total_length(const ExtentList& extents) {
 struct ExtentLayer {
   InodeId inode_id = 0;
   uint32_t index = 0;
+  // Only for changes. The volume's snapshots up to `cut_id` keep the old extents.
+  VolumeId volume_id = kRootVolumeId;
+  SnapshotId cut_id = 0;
+};
+
+// An extent that only snapshots have.
+struct PreservedExtent {
+  static PreservedExtent from_row(const PreservedRow& row);
+
+  ExtentLayer layer;
+  FileExtent extent;
+  RowLifetime lifetime;
 };
 
 // A segment and a fragment offset.
@@ -28,8 +41,8 @@ using ReferencePosition = std::pair<SegmentId, uint32_t>;
 // Stores every extent twice, by file and by segment, and notes which segments lose extents.
 class ExtentStore {
  public:
-  ExtentStore(GroupStore& store, proto::PartitionStatistics& statistics)
-      : store_(store), statistics_(statistics) {}
+  ExtentStore(GroupStore& store, proto::PartitionStatistics& statistics, SnapshotTable& snapshots)
+      : store_(store), statistics_(statistics), snapshots_(snapshots) {}
 
   // Stamps the segment hints of later removals.
   void set_log_index(uint64_t log_index) { log_index_ = log_index; }
@@ -40,6 +53,22 @@ class ExtentStore {
   // Removes the part of the stored `extent` that lies in `range`. With an empty `range` inside
   // `extent`, this splits it there.
   void remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range);
+
+  // Maps the range of `replacement`, which has no hole in the layer, to a copy of its data. Each byte
+  // stays in the same snapshots. `end_limit` is as in scan_extents().
+  void remap_range(ExtentLayer layer, const FileExtent& replacement, uint64_t end_limit);
+
+  void insert_preserved_extent(const PreservedExtent& preserved);
+  void erase_preserved_extent(const PreservedExtent& preserved);
+  // Returns the inode's preserved extents in the stripe at `position`.
+  std::vector<PreservedExtent> list_preserved_extents(InodeId inode_id,
+                                                      ReferencePosition position) const;
+  // Visits the preserved extents that end after `offset`, in the order of their ends, until
+  // `visitor` returns false. Those of different snapshots can overlap.
+  void scan_preserved_extents(ExtentLayer layer, uint64_t offset,
+                              absl::FunctionRef<bool(const PreservedExtent&)> visitor) const;
+  // `extent` must be stored, and untrimmed.
+  SnapshotId get_birth_id(ExtentLayer layer, const FileExtent& extent) const;
 
   // Visits the extents that overlap `range`, in order and untrimmed, until `visitor` returns false.
   // None of them may end after `end_limit`; a tight limit avoids a scan over deleted keys.
@@ -71,10 +100,12 @@ class ExtentStore {
   void clear_unconfirmed_swap(const proto::SegmentHint& swap);
 
  private:
+  void put_extent(ExtentLayer layer, const FileExtent& extent, SnapshotId birth_id);
   void erase_extent(ExtentLayer layer, const FileExtent& extent);
 
   GroupStore& store_;
   proto::PartitionStatistics& statistics_;
+  SnapshotTable& snapshots_;
   uint64_t log_index_ = 0;
 };
 

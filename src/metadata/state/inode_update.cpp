@@ -27,7 +27,32 @@ proto::InodeAttributes make_initial_attributes(uint32_t mode, InodeId directory_
   return attributes;
 }
 
+void InodeUpdate::preserve_inode() {
+  const VolumeId volume_id = get_attributes().volume_id();
+  const SnapshotId stamp = tables_.snapshots.get_stamp(volume_id);
+  if (stamp <= record_->birth_id()) return;
+  // No snapshot after the removal of the last link has an entry for the inode.
+  if (get_attributes().link_count() == 0 && !record_->is_linkable()) return;
+  put_preserved_row(tables_.store, {keys::FixedKey(keys::kInodeTag, get_inode_id()),
+                                    record_->SerializeAsString(),
+                                    {volume_id, record_->birth_id(), stamp}});
+  record_->set_birth_id(stamp);
+}
+
+void InodeUpdate::preserve_extended_attributes() {
+  const VolumeId volume_id = get_attributes().volume_id();
+  const RowLifetime lifetime{volume_id, record_->extended_attribute_birth_id(),
+                             tables_.snapshots.get_stamp(volume_id, record_->birth_id())};
+  if (lifetime.is_empty()) return;
+  for (const std::string& name : list_extended_attribute_names(tables_.store, *record_)) {
+    const std::string key = keys::make_extended_attribute_key(get_inode_id(), name);
+    put_preserved_row(tables_.store, {key, tables_.store.get(key).value_or(""), lifetime});
+  }
+  record_->set_extended_attribute_birth_id(lifetime.death_id);
+}
+
 proto::InodeAttributes& InodeUpdate::change_attributes(int64_t time_ns) {
+  preserve_inode();
   proto::InodeAttributes& attributes = *record_->mutable_attributes();
   attributes.set_ctime_ns(time_ns);
   return attributes;
@@ -65,14 +90,27 @@ void InodeUpdate::clear_set_id_bits(int64_t time_ns) {
                                       ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
 }
 
-void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns) {
+void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns, SnapshotId cut_id) {
   proto::InodeAttributes& directory = change_attributes(time_ns);
   directory.set_mtime_ns(time_ns);
   const std::string key = keys::make_entry_key(get_inode_id(), step.name());
-  if (step.has_old_entry()) add_to_entry_count(directory, step.old_entry(), -1);
+  const VolumeId volume_id = directory.volume_id();
+  const SnapshotId stamp = tables_.snapshots.get_stamp(volume_id, cut_id);
+  // The inode's index row has a later stamp, so it does not show that the directory has changed.
+  if (stamp != 0 && stamp < record_->birth_id()) {
+    put_index_row(tables_.store, keys::make_entry_key(get_inode_id()), {volume_id, 0, stamp});
+  }
+  if (step.has_old_entry()) {
+    add_to_entry_count(directory, step.old_entry(), -1);
+    if (const RowLifetime lifetime{volume_id, step.old_entry().birth_id(), stamp}; !lifetime.is_empty()) {
+      put_preserved_row(tables_.store, {key, step.old_entry().SerializeAsString(), lifetime});
+    }
+  }
   if (step.has_new_entry()) {
     add_to_entry_count(directory, step.new_entry(), 1);
-    tables_.store.put_record(key, step.new_entry());
+    proto::DirectoryEntry entry = step.new_entry();
+    entry.set_birth_id(stamp);
+    tables_.store.put_record(key, entry);
   } else {
     tables_.store.erase(key);
   }
@@ -82,6 +120,7 @@ void InodeUpdate::set_extended_attribute(const proto::SetExtendedAttribute& requ
                                          uint32_t attribute_count, uint32_t value_bytes,
                                          int64_t time_ns) {
   change_attributes(time_ns);
+  preserve_extended_attributes();
   const std::string key = keys::make_extended_attribute_key(get_inode_id(), request.name());
   if (request.has_value()) {
     tables_.store.put(key, request.value());
@@ -112,6 +151,8 @@ void InodeUpdate::start_generation(int64_t time_ns) {
 }
 
 void InodeUpdate::delete_inode() {
+  preserve_inode();
+  preserve_extended_attributes();
   tables_.extent_map.clear_range(*record_, {0, UINT64_MAX});
   clear_file_hint();
   for (const std::string& name : list_extended_attribute_names(tables_.store, *record_)) {

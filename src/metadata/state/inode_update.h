@@ -24,7 +24,8 @@ class InodeUpdate {
   // Allocates an id, which replaces that of `attributes`.
   static InodeUpdate create_inode(PartitionTables& tables,
                                   const proto::InodeAttributes& attributes) {
-    const proto::InodeRecord& record = tables.inodes.create_inode(attributes);
+    proto::InodeRecord& record = tables.inodes.create_inode(attributes);
+    record.set_birth_id(tables.snapshots.get_stamp(attributes.volume_id()));
     tables.usage.track_inode(record, /*is_new=*/true);
     return {tables, record.attributes().inode_id()};
   }
@@ -38,7 +39,7 @@ class InodeUpdate {
   const PartitionTables& get_tables() const { return tables_; }
   PartitionTables& get_tables() { return tables_; }
 
-  // Every change that a client can see starts with this call, which sets ctime.
+  // Every change that a client can see starts with this call, which preserves the inode for snapshots and sets ctime.
   proto::InodeAttributes& change_attributes(int64_t time_ns);
   // Stores `extents` without gaps from `offset` on, and extends the file to their end.
   void write_extents(uint64_t offset, const ExtentList& extents, int64_t time_ns);
@@ -47,8 +48,9 @@ class InodeUpdate {
   void resize_file(uint64_t size, int64_t time_ns);
   // Clears the setuid bit, and the setgid bit if the file is group-executable.
   void clear_set_id_bits(int64_t time_ns);
-  // Replaces the `old_entry` of `step` with its `new_entry`, in this directory.
-  void replace_entry(const proto::TransactionStep& step, int64_t time_ns);
+  // Replaces the `old_entry` of `step` with its `new_entry`, in this directory. The snapshots
+  // after `cut_id` have the change.
+  void replace_entry(const proto::TransactionStep& step, int64_t time_ns, SnapshotId cut_id);
   // `attribute_count` and `value_bytes` are the inode's totals after the change.
   void set_extended_attribute(const proto::SetExtendedAttribute& request, uint32_t attribute_count,
                               uint32_t value_bytes, int64_t time_ns);
@@ -67,6 +69,9 @@ class InodeUpdate {
   void notify_watchers(const proto::MutationRequest& request) const;
 
  private:
+  void preserve_inode();
+  // Call preserve_inode() first.
+  void preserve_extended_attributes();
   void update_file_hint(const FileExtent& written_extent);
 
   PartitionTables& tables_;

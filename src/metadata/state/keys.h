@@ -1,4 +1,4 @@
-// The keys of a partition's store. Tags are uppercase; the segment table uses lowercase ones.
+// The keys of a partition's store. The segment table uses the lowercase tags.
 #pragma once
 
 #include <array>
@@ -12,6 +12,9 @@
 
 namespace quorumfs::keys {
 
+inline constexpr char kSnapshotCatalogTag = '1';
+inline constexpr char kSnapshotStateTag = '2';
+inline constexpr char kPreservedIndexTag = 'A';
 inline constexpr char kBranchTag = 'B';
 inline constexpr char kCoordinatorTag = 'C';
 inline constexpr char kEntryTag = 'D';
@@ -36,6 +39,7 @@ inline constexpr char kUsageTag = 'V';
 inline constexpr char kBranchWatermarkTag = 'W';
 inline constexpr char kExtendedAttributeTag = 'X';
 inline constexpr char kWriteLeaseTag = 'Y';
+inline constexpr char kPreservedRowTag = 'Z';
 
 // A tag and big-endian integers, like encode_key(), without a heap allocation.
 template <std::unsigned_integral... Integers>

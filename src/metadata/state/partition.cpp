@@ -11,6 +11,7 @@
 #include "metadata/operations/operation.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "metadata/operations/repair_operations.h"
+#include "metadata/snapshots/snapshot_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -104,6 +105,9 @@ std::string Partition::apply_partition_command(const Command& command) {
   if (command.has_namespace_repair()) {
     merge_repair_state(*tables.header.mutable_namespace_repair(), command.namespace_repair());
   }
+  if (command.cut_id() != 0 && tables.has_feature(kVolumesFeature)) {
+    tables.snapshots.raise_cut_id(command.cut_id());
+  }
   switch (command.command_case()) {
     case Command::kMutation:
       return apply_mutation(command);
@@ -158,6 +162,7 @@ std::string Partition::apply_partition_command(const Command& command) {
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }
+      fence_snapshot_rounds(tables);
       return encode_empty_success();
     case Command::kRaiseFormatVersion:
       tables.raise_format_version(command.raise_format_version());
@@ -169,6 +174,8 @@ std::string Partition::apply_partition_command(const Command& command) {
         tables.quotas.set_exceeded_quotas(command.set_exceeded_quotas());
       }
       return encode_empty_success();
+    case Command::kSnapshotCommand:
+      return apply_snapshot_command(tables, command.snapshot_command(), command.time_ns());
     case Command::kSwapExtents:
       return encode_result(swap_extents(tables, command.swap_extents()));
     case Command::kCorrectNamespace:
@@ -184,7 +191,9 @@ std::string Partition::apply_partition_command(const Command& command) {
 
 std::string Partition::apply_transaction_command(const Command& command) {
   if (command.has_prepare_branch()) {
-    return encode_result(state_->participant.prepare_branch(command.prepare_branch()));
+    auto response = state_->participant.prepare_branch(command.prepare_branch());
+    if (response) response->set_cut_id(get_tables().header.cut_id());
+    return encode_result(response);
   }
   transaction_progressed_.notify_all();
   if (command.has_finish_branch()) {
@@ -229,6 +238,12 @@ std::string Partition::apply_mutation(const Command& command) {
   if (targets.required_feature != nullptr) {
     if (const Result<void> is_active = tables.check_feature(*targets.required_feature); !is_active)
       return result = encode_failure(is_active.error());
+  }
+  if (tables.snapshots.has_prepared_round()) {
+    if (const Result<void> admitted = admit_mutation_to_round(tables, command); !admitted) {
+      tables.sessions.erase_result(request.session());
+      return encode_failure(admitted.error());
+    }
   }
   if (needs_transaction(tables, request, targets)) return begin_transaction(command);
   const Mutation mutation{request, command.principal(), command.time_ns(), tables.log_revision};

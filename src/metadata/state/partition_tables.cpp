@@ -41,7 +41,7 @@ PartitionTables::PartitionTables(PartitionId id, GroupStore& group_store,
       header(load_header(id, store, max_version)),
       sessions(store, header),
       inodes(id, store, header),
-      extents(store, get_statistics()),
+      extents(store, get_statistics(), snapshots),
       extent_map(store, extents, get_statistics()),
       file_locks(store),
       retained_files(store, inodes, get_statistics()),
@@ -56,6 +56,7 @@ void PartitionTables::flush_caches() {
   sessions.flush_cache();
   inodes.flush_cache();
   usage.flush_cache();
+  snapshots.flush_cache();
   store.put_record(keys::FixedKey(keys::kHeaderTag), header);
 }
 

@@ -9,6 +9,7 @@
 #include "metadata/sessions/read_lease_table.h"
 #include "metadata/sessions/session_table.h"
 #include "metadata/sessions/watcher_record_table.h"
+#include "metadata/snapshots/snapshot_catalog.h"
 #include "metadata/state/extent_map.h"
 #include "metadata/state/inode_table.h"
 #include "metadata/state/log_revision.h"
@@ -48,6 +49,7 @@ struct PartitionTables {
   proto::PartitionHeader header;
   // Of the command that is being applied.
   LogRevision log_revision = LogRevision::kCurrent;
+  SnapshotTable snapshots{store, header};
   SessionTable sessions;
   InodeTable inodes;
   ExtentStore extents;
@@ -62,6 +64,7 @@ struct PartitionTables {
   UsageTable usage{store, header};
   QuotaTable quotas{store};
   VolumeCatalog catalog{store};
+  SnapshotCatalog snapshot_catalog{store};
   // Empty except on the leader.
   FileChangeHandler file_change_handler;
 };

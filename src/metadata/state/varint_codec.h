@@ -33,6 +33,11 @@ class VarintReader {
     return value;
   }
 
+  // Returns 0 at the end of the value.
+  uint64_t read_optional_varint() { return input_.BytesUntilLimit() > 0 ? read_varint() : 0; }
+
+  size_t get_position() const { return input_.CurrentPosition(); }
+
   std::string read_bytes(size_t length) {
     std::string bytes;
     QFS_CHECK(input_.ReadString(&bytes, static_cast<int>(length)));

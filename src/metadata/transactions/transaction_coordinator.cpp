@@ -167,6 +167,7 @@ std::string TransactionCoordinator::continue_preparing(Record& record) {
 std::string TransactionCoordinator::decide_commit(Record& record) {
   proto::Transaction& transaction = *record.mutable_transaction();
   record.set_state(Record::COMMITTING);
+  transaction.set_cut_id(tables_.header.cut_id());
   const Operation& operation = get_operation(transaction.request());
   if (operation.plan_entry_changes != nullptr) operation.plan_entry_changes(transaction);
   if (std::ranges::any_of(transaction.steps(), [](const Step& step) {

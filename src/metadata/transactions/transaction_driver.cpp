@@ -116,6 +116,7 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
   advance.set_transaction_id(record.transaction_id());
   advance.set_branch_id(branch.branch_id());
   if (response) {
+    command.set_cut_id(response->cut_id());
     *advance.mutable_steps() = std::move(*response->mutable_steps());
     co_return command;
   }

@@ -4,6 +4,7 @@
 #include <google/protobuf/stubs/common.h>
 
 #include "io/runtime/task_scope.h"
+#include "metadata/snapshots/snapshot_schedule.h"
 #include "protocol/directory_path_finder.h"
 
 namespace quorumfs {
@@ -66,6 +67,10 @@ Result<proto::ReportUsageResponse> UsageAggregator::add_report(
   for (const proto::UsageRow& row : request.rows()) {
     set_counters(report, UsageKey::from_proto(row), UsageCounters::from_proto(row));
   }
+  report.preserved_bytes.clear();
+  for (const proto::UsageRow& row : request.preserved_rows()) {
+    report.preserved_bytes[row.volume_id()] = row.byte_count();
+  }
   response.set_is_accepted(true);
   response.set_is_partial(is_partial());
   *response.mutable_exceeded_quotas() = make_exceeded_quota_list(exceeded_quotas_);
@@ -81,12 +86,18 @@ Result<proto::VolumeStatusList> UsageAggregator::get_status(
   }
   proto::VolumeStatusList list;
   list.set_total_inode_count(total_inode_count_);
+  std::map<VolumeId, uint64_t> preserved_bytes;
+  for (const auto& [partition_id, report] : reports_) {
+    for (const auto& [volume_id, byte_count] : report.preserved_bytes) preserved_bytes[volume_id] += byte_count;
+  }
   for (const proto::VolumeRecord* record :
        partition_.get_tables().catalog.select_records(request)) {
     proto::VolumeStatus& status = *list.add_volumes();
     *status.mutable_record() = *record;
     status.mutable_record()->clear_user_limits();
     get_sum({record->volume_id()}).copy_to_proto(status);
+    summarize_snapshots(partition_.get_tables().snapshot_catalog.get_list(record->volume_id()), status);
+    status.set_preserved_bytes(preserved_bytes[record->volume_id()]);
     if (const auto path = paths_.find(record->volume_id()); path != paths_.end()) {
       status.set_path(path->second);
     }
@@ -183,6 +194,13 @@ void UsageAggregator::export_metrics() {
     };
     set_gauge("volume_used_bytes", "Allocated bytes of the volume's files", status.byte_count());
     set_gauge("volume_used_inodes", "Inodes of the volume", status.inode_count());
+    set_gauge("volume_preserved_bytes", "File data that only the volume's snapshots have", status.preserved_bytes());
+    set_gauge("volume_snapshots", "Listed snapshots of the volume", status.snapshot_count());
+    set_gauge("volume_damaged_snapshots", "Snapshots of the volume that a restore or recovery has damaged", status.damaged_snapshot_count());
+    set_gauge("volume_newest_snapshot_time_seconds", "Unix time of the volume's newest snapshot, or 0", status.newest_snapshot_time_ns() / 1'000'000'000);
+    if (status.snapshot_interval_seconds() > 0) {
+      set_gauge("volume_snapshot_interval_seconds", "Interval of the volume's most frequent schedule", status.snapshot_interval_seconds());
+    }
     const proto::QuotaLimits& limits = status.record().limits();
     if (limits.has_byte_count()) {
       set_gauge("volume_limit_bytes", "The volume's byte limit", limits.byte_count());

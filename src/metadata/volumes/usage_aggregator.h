@@ -31,6 +31,7 @@ class UsageAggregator {
   struct Report {
     uint64_t report_id = 0;
     CounterMap counters;
+    std::map<VolumeId, uint64_t> preserved_bytes;
   };
 
   bool is_partial() const;

@@ -56,6 +56,12 @@ class UsageReporter {
     request.set_catalog_token(catalog_token_);
     request.set_report_id(runtime_.get_random() | 1);
     request.set_base_report_id(std::exchange(accepted_report_id_, 0));
+    for (const auto& [volume_id, volume] : partition_.get_tables().snapshots.get_volumes()) {
+      if (volume.preserved_bytes() == 0) continue;
+      proto::UsageRow& row = *request.add_preserved_rows();
+      row.set_volume_id(volume_id);
+      row.set_byte_count(volume.preserved_bytes());
+    }
     CounterMap counters = collect_counters();
     CounterMap changes = counters;
     for (const auto& [key, old_counters] : std::exchange(accepted_counters_, {})) {
@@ -100,7 +106,12 @@ Task<Result<proto::GetUsageResponse>> handle_get_usage(Replica&, Partition& part
     co_return make_error(ErrorCode::kUnavailable,
                          "the leader has not raised the format version yet");
   }
-  co_return partition.get_tables().usage.get_usage(request);
+  const PartitionTables& tables = partition.get_tables();
+  Result<proto::GetUsageResponse> response = tables.usage.get_usage(request);
+  if (response && request.has_volume_id()) {
+    response->set_preserved_bytes(tables.snapshots.get_preserved_bytes(request.volume_id()));
+  }
+  co_return response;
 }
 
 Task<Result<proto::VolumeList>> handle_list_volumes(Replica&, Partition& partition,

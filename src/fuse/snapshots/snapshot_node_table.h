@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <map>
+
+#include "client/snapshots/snapshot_reader.h"
+
+namespace quorumfs {
+
+// The ids of NodeTable do not have this bit.
+inline constexpr fuse_ino_t kSnapshotNodeBit = fuse_ino_t{1} << 63;
+
+inline bool is_snapshot_node(fuse_ino_t node_id) { return (node_id & kSnapshotNodeBit) != 0; }
+
+// A `.snapshots` directory, or a file or directory below one.
+struct SnapshotNode {
+  // `inode` then has the volume and the id of the live directory.
+  bool is_snapshot_list() const { return inode.snapshot.snapshot_id == 0; }
+
+  SnapshotInode inode;
+  FileAttributes attributes;
+};
+
+// The entries that one descriptor has listed. The offset of an entry is its index.
+struct SnapshotListing {
+  struct Entry {
+    std::string name;
+    SnapshotInode inode;
+    uint32_t file_type = 0;
+  };
+
+  std::vector<Entry> entries;
+  bool has_more = true;
+};
+
+// The snapshot nodes that the kernel holds references to. Each has one entry, because a snapshot's
+// directory appears below the `.snapshots` of each of its ancestors, and the kernel allows a
+// directory only one name.
+class SnapshotNodeTable {
+ public:
+  // See NodeTable.
+  explicit SnapshotNodeTable(uint64_t random_value) : next_node_id_(kSnapshotNodeBit + random_value / 4) {}
+
+  fuse_ino_t add_reference(fuse_ino_t parent_id, std::string name, SnapshotNode node);
+  void remove_references(fuse_ino_t node_id, uint64_t count);
+  // Valid until the next change of the table.
+  const SnapshotNode& get_node(fuse_ino_t node_id) const { return slots_.at(node_id).node; }
+
+ private:
+  using EntryMap = std::map<std::tuple<fuse_ino_t, std::string, SnapshotInode>, fuse_ino_t>;
+
+  struct Slot {
+    SnapshotNode node;
+    EntryMap::iterator entry;
+    uint64_t lookup_count = 0;
+  };
+
+  fuse_ino_t next_node_id_;
+  EntryMap node_ids_by_entry_;
+  absl::flat_hash_map<fuse_ino_t, Slot> slots_;
+};
+
+}  // namespace quorumfs

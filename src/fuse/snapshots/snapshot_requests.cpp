@@ -1,0 +1,263 @@
+#include "fuse/snapshots/snapshot_requests.h"
+
+#include "client/snapshots/snapshots.h"
+#include "fuse/nodes/attribute_replies.h"
+#include "io/runtime/concurrent_loop.h"
+
+namespace quorumfs {
+namespace {
+
+using Handler = KernelRequest::Handler;
+
+// Of `.snapshots` and of the names in it.
+constexpr Duration kNameTimeout = 1s;
+constexpr Duration kContentsTimeout = 10min;
+constexpr size_t kListingConcurrency = 32;
+
+SnapshotNode get_node(fuse_req_t request, fuse_ino_t node_id) {
+  return KernelSession::get_context(request).snapshot_nodes.get_node(node_id);
+}
+
+// Differs from that of the live file, or `cp` would refuse to copy over it.
+ino_t get_inode_number(SnapshotInode inode) {
+  constexpr uint64_t kGoldenRatioMultiplier = 0x9e3779b97f4a7c15;
+  return (inode.inode_id + inode.snapshot.snapshot_id * kGoldenRatioMultiplier) | kSnapshotNodeBit;
+}
+
+struct stat make_status(const SnapshotNode& node) {
+  struct stat status = to_stat(node.attributes);
+  status.st_ino = get_inode_number(node.inode);
+  return status;
+}
+
+SnapshotInode select_snapshot(SnapshotInode directory, const proto::SnapshotRecord& record) {
+  directory.snapshot.snapshot_id = record.snapshot_id();
+  return directory;
+}
+
+Result<void> reply_with_node(KernelRequest& request, fuse_ino_t parent_id, std::string name,
+                             const SnapshotNode& node, Duration entry_timeout) {
+  SnapshotNodeTable& nodes = request.get_context().snapshot_nodes;
+  const fuse_entry_param entry{.ino = nodes.add_reference(parent_id, std::move(name), node),
+                               .attr = make_status(node),
+                               .attr_timeout = to_seconds(kContentsTimeout),
+                               .entry_timeout = to_seconds(entry_timeout)};
+  if (fuse_reply_entry(request.get_raw_request(), &entry) != 0) nodes.remove_references(entry.ino, 1);
+  return {};
+}
+
+Handler handle_lookup(KernelRequest& request, fuse_ino_t parent_id, std::string name) {
+  Client& client = request.get_context().client;
+  const SnapshotReader reader(client);
+  const SnapshotNode parent = get_node(request.get_raw_request(), parent_id);
+  if (!parent.is_snapshot_list()) {
+    QFS_CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, co_await reader.look_up_entry(parent.inode, name));
+    co_return reply_with_node(request, parent_id, name,
+                              {parent.inode.get_child(entry), *entry.attributes}, kContentsTimeout);
+  }
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
+                          co_await find_snapshot(client, parent.inode.snapshot.volume_id, name));
+  SnapshotNode node{select_snapshot(parent.inode, record)};
+  QFS_CO_ASSIGN_OR_RETURN(node.attributes, co_await reader.get_attributes(node.inode));
+  co_return reply_with_node(request, parent_id, name, node, kNameTimeout);
+}
+
+void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
+  KernelSession::get_context(request).snapshot_nodes.remove_references(node_id, count);
+  fuse_reply_none(request);
+}
+
+void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
+  const struct stat status = make_status(get_node(request, node_id));
+  fuse_reply_attr(request, &status, to_seconds(kContentsTimeout));
+}
+
+void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
+  fuse_reply_readlink(request, get_node(request, node_id).attributes.symlink_target.c_str());
+}
+
+void handle_open(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  if ((file->flags & O_ACCMODE) != O_RDONLY) {
+    fuse_reply_err(request, EROFS);
+    return;
+  }
+  file->keep_cache = 1;
+  fuse_reply_open(request, file);
+}
+
+Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t size, off_t offset, fuse_file_info) {
+  MountContext& context = request.get_context();
+  const SnapshotInode file = context.snapshot_nodes.get_node(node_id).inode;
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await SnapshotReader(context.client).read_file(file, offset, size));
+  request.prepare_read_reply();
+  context.session.reply_with_data(request.get_raw_request(), std::move(data));
+  co_return Result<void>{};
+}
+
+Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name, size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
+  QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
+  if (!node.is_snapshot_list()) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto attributes,
+                            co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
+    if (attributes.contains(name)) co_return reply_with_value(request, attributes.at(name), buffer_size);
+  }
+  co_return make_error(ErrorCode::kNoAttribute, "the inode has no such attribute");
+}
+
+Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id, size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
+  std::string names;
+  if (!node.is_snapshot_list()) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto attributes,
+                            co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
+    for (const auto& [name, value] : attributes) names.append(name).push_back('\0');
+  }
+  co_return reply_with_value(request, names, buffer_size);
+}
+
+void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
+  file->fh = context.next_open_handle++;
+  if (fuse_reply_open(request, file) == 0) {
+    context.snapshot_listings[file->fh] = std::make_shared<SnapshotListing>();
+  }
+}
+
+void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
+  KernelSession::get_context(request).snapshot_listings.erase(file->fh);
+  fuse_reply_err(request, 0);
+}
+
+// Returns the snapshots that have `directory`.
+Task<Result<std::vector<SnapshotListing::Entry>>> list_versions(Client& client, SnapshotInode directory) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
+                          co_await list_snapshots(client, directory.snapshot.volume_id));
+  std::vector<SnapshotListing::Entry> entries(list.snapshots_size());
+  const auto add_version = [&](size_t index) -> Task<Result<void>> {
+    const proto::SnapshotRecord& record = list.snapshots(static_cast<int>(index));
+    const SnapshotInode inode = select_snapshot(directory, record);
+    const Result<FileAttributes> attributes = co_await SnapshotReader(client).get_attributes(inode);
+    if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kFileGone)) co_return {};
+    entries[index] = {record.name(), inode, S_IFDIR};
+    co_return attributes.map([](const FileAttributes&) {});
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await run_until_error(entries.size(), kListingConcurrency, add_version));
+  std::erase_if(entries, [](const SnapshotListing::Entry& entry) { return entry.name.empty(); });
+  co_return entries;
+}
+
+Task<Result<void>> load_next_page(Client& client, SnapshotNode directory, SnapshotListing& listing) {
+  auto& entries = listing.entries;
+  if (entries.empty()) entries = {{".", directory.inode, S_IFDIR},
+               {"..", {directory.inode.snapshot, directory.attributes.parent_id}, S_IFDIR}};
+  if (directory.is_snapshot_list()) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto versions, co_await list_versions(client, directory.inode));
+    entries.insert(entries.end(), versions.begin(), versions.end());
+    listing.has_more = false;
+    co_return {};
+  }
+  const std::string last_name = entries.back().name == ".." ? "" : entries.back().name;
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> page,
+                          co_await SnapshotReader(client).read_directory(directory.inode, last_name));
+  for (const DirectoryEntry& entry : page) {
+    entries.push_back({entry.name, directory.inode.get_child(entry), entry.file_type});
+  }
+  listing.has_more = !page.empty();
+  co_return {};
+}
+
+// A reply to READDIRPLUS has no nodes either, so the kernel looks each entry up.
+template <bool kIsPlus>
+Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer_size, off_t offset,
+                       fuse_file_info file) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<SnapshotListing> listing = context.snapshot_listings.at(file.fh);
+  while (std::cmp_greater_equal(offset, listing->entries.size()) && listing->has_more) {
+    QFS_CO_RETURN_IF_ERROR(co_await load_next_page(context.client, context.snapshot_nodes.get_node(node_id), *listing));
+  }
+  fuse_req_t raw_request = request.get_raw_request();
+  std::string buffer(buffer_size, '\0');
+  size_t used_size = 0;
+  while (std::cmp_less(offset, listing->entries.size())) {
+    const SnapshotListing::Entry& entry = listing->entries[offset++];
+    fuse_entry_param parameters{};
+    parameters.attr.st_ino = get_inode_number(entry.inode);
+    parameters.attr.st_mode = entry.file_type;
+    char* destination = buffer.data() + used_size;
+    const size_t available_size = buffer_size - used_size;
+    const size_t entry_size =
+        kIsPlus ? fuse_add_direntry_plus(raw_request, destination, available_size, entry.name.c_str(), &parameters, offset)
+                : fuse_add_direntry(raw_request, destination, available_size, entry.name.c_str(), &parameters.attr, offset);
+    if (entry_size > available_size) break;
+    used_size += entry_size;
+  }
+  fuse_reply_buf(raw_request, buffer.data(), used_size);
+  co_return Result<void>{};
+}
+
+void handle_statfs(fuse_req_t request, fuse_ino_t) {
+  KernelSession::get_context(request).live_operations.statfs(request, FUSE_ROOT_ID);
+}
+
+// No lock conflicts with another, because the contents never change.
+void handle_getlk(fuse_req_t request, fuse_ino_t, fuse_file_info*, struct flock* lock) {
+  lock->l_type = F_UNLCK;
+  fuse_reply_lock(request, lock);
+}
+
+template <typename... Arguments>
+void reply_with_success(fuse_req_t request, Arguments...) {
+  fuse_reply_err(request, 0);
+}
+
+fuse_lowlevel_ops make_snapshot_operations() {
+  fuse_lowlevel_ops operations{};
+  operations.lookup = dispatch_request<handle_lookup>;
+  operations.forget = handle_forget;
+  operations.getattr = handle_getattr;
+  operations.readlink = handle_readlink;
+  operations.open = handle_open;
+  operations.read = dispatch_request<handle_read>;
+  operations.getxattr = dispatch_request<handle_getxattr>;
+  operations.listxattr = dispatch_request<handle_listxattr>;
+  operations.opendir = handle_opendir;
+  operations.readdir = dispatch_request<handle_readdir<false>>;
+  operations.readdirplus = dispatch_request<handle_readdir<true>>;
+  operations.releasedir = handle_releasedir;
+  operations.statfs = handle_statfs;
+  operations.getlk = handle_getlk;
+  operations.setlk = reply_with_success;
+  operations.flock = reply_with_success;
+  operations.flush = reply_with_success;
+  operations.fsync = reply_with_success;
+  operations.release = reply_with_success;
+  // The kernel then reads the source and writes the target.
+  operations.copy_file_range = [](fuse_req_t request, auto...) { fuse_reply_err(request, EOPNOTSUPP); };
+  return operations;
+}
+
+}  // namespace
+
+Handler reply_with_snapshot_directory(KernelRequest& request, fuse_ino_t parent_id) {
+  MountContext& context = request.get_context();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes directory,
+                          co_await context.client.get_attributes(context.nodes.get_node(parent_id)->handle));
+  proto::SnapshotList list;
+  if (context.client.get_cluster_view().check_feature(kVolumesFeature)) {
+    QFS_CO_ASSIGN_OR_RETURN(list, co_await list_snapshots(context.client, directory.volume_id));
+  }
+  if (list.snapshots().empty()) co_return make_error(ErrorCode::kNotFound, "the volume has no snapshots");
+  const SnapshotNode node{{{directory.volume_id}, directory.handle.inode_id},
+                          {.mode = S_IFDIR | 0555, .link_count = 1, .parent_id = directory.handle.inode_id}};
+  co_return reply_with_node(request, parent_id, std::string(kSnapshotDirectoryName), node, kNameTimeout);
+}
+
+const fuse_lowlevel_ops& get_snapshot_operations() {
+  static const fuse_lowlevel_ops kOperations = make_snapshot_operations();
+  return kOperations;
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,175 @@
+// Snapshots of a volume whose writers depend on each other, with failovers in each step of a round.
+#include "client/snapshots/snapshot_reader.h"
+#include "client/snapshots/snapshots.h"
+#include "metadata/state/partition.h"
+#include "simulation/volumes/volume_fixture.h"
+#include "support/seeds.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr size_t kPartitionCount = 4;
+constexpr size_t kWorkerCount = 3;
+
+struct VolumeImage {
+  bool operator==(const VolumeImage&) const = default;
+
+  // By name, and then in the order of the partitions.
+  std::map<std::string, std::vector<uint64_t>> file_sizes;
+};
+
+class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public VolumeFixture {
+ protected:
+  SnapshotFaultsTest() : VolumeFixture(GetParam()) {
+    add_volume("/show");
+    volume_id = get_attributes("/show").volume_id;
+    for (int index = 0; std::ranges::count(directory_ids, 0) > 0; ++index) {
+      const std::string path = fmt::format("/show/{}", index);
+      add_directories(path);
+      const InodeId directory_id = get_attributes(path).handle.inode_id;
+      directory_ids[get_inode_partition(directory_id)] = directory_id;
+    }
+    for (size_t index = 0; index < kWorkerCount; ++index) {
+      worker_tasks.spawn(append_in_turn(fmt::format("log{}", index)));
+      worker_tasks.spawn(move_in_turn(fmt::format("token{}", index)));
+    }
+    simulator.run_for(500ms);
+  }
+
+  uint64_t draw_below(uint64_t bound) { return simulator.get_random_engine()() % bound; }
+
+  // Each write begins after the acknowledgement of one in the preceding partition.
+  Task<void> append_in_turn(std::string name) {
+    std::vector<FileHandle> files;
+    for (const InodeId directory_id : directory_ids) {
+      files.push_back(get_value(co_await worker->create_file(directory_id, name, CreateMode::kExclusive)).handle);
+    }
+    for (uint64_t offset = 0;; ++offset) {
+      for (const FileHandle file : files) {
+        while (!co_await worker->write_file(file, offset, Buffer::copy_from("x"))) {
+          ++failed_write_count;
+          co_await worker->get_runtime().sleep_for(20ms);
+        }
+      }
+      co_await limit_rate();
+    }
+  }
+
+  Task<void> move_in_turn(std::string name) {
+    get_value(co_await worker->create_file(directory_ids[0], name, CreateMode::kExclusive));
+    for (size_t index = 0;;) {
+      const size_t next_index = (index + 1) % kPartitionCount;
+      const Result<void> moved =
+          co_await worker->rename_entry(directory_ids[index], name, directory_ids[next_index], name);
+      if (moved || has_error(moved, ErrorCode::kNotFound)) index = next_index;
+      co_await limit_rate();
+    }
+  }
+
+  Task<void> limit_rate() { co_await worker->get_runtime().sleep_for(draw_below(20'000) * 1us); }
+
+  VolumeImage read_snapshot(const std::string& name) {
+    const SnapshotReader reader(*client);
+    const SnapshotKey key{volume_id, get_value(run_task(find_snapshot(*client, volume_id, name))).snapshot_id()};
+    VolumeImage image;
+    for (const InodeId directory_id : directory_ids) {
+      const SnapshotInode directory{key, directory_id};
+      for (const DirectoryEntry& entry : get_value(run_task(reader.read_directory(directory, "")))) {
+        const Buffer data = get_value(run_task(reader.read_file(directory.get_child(entry), 0, 1 << 20)));
+        EXPECT_EQ(std::string(data.data(), data.size()), std::string(data.size(), 'x'));
+        image.file_sizes[entry.name].push_back(data.size());
+      }
+    }
+    return image;
+  }
+
+  void check_new_snapshot(const std::string& name) {
+    const VolumeImage& image = images[name] = read_snapshot(name);
+    EXPECT_EQ(image.file_sizes.size(), 2 * kWorkerCount);
+    for (const auto& [file_name, sizes] : image.file_sizes) {
+      SCOPED_TRACE(fmt::format("{} in snapshot {}: {}", file_name, name, testing::PrintToString(sizes)));
+      EXPECT_EQ(sizes.size(), file_name.starts_with("token") ? 1 : kPartitionCount);
+      EXPECT_TRUE(std::ranges::is_sorted(sizes, std::greater()));
+      EXPECT_LE(sizes.front(), sizes.back() + 1);
+    }
+  }
+
+  // Returns -1 unless the partition has a leader whose state satisfies `predicate`.
+  int find_leader_index(PartitionId partition_id, const std::function<bool(const PartitionTables&)>& predicate) {
+    for (int index = 0; index < cluster.get_node_count(); ++index) {
+      Node* node = cluster.find_node(index);
+      const auto replica = node != nullptr ? node->find_group_host()->find_replica(partition_id) : nullptr;
+      if (replica && replica->is_leader() &&
+          predicate(dynamic_cast<Partition&>(replica->get_state_machine()).get_tables())) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  Task<void> take_snapshot(std::string name) {
+    EXPECT_TRUE(is_ok(co_await create_snapshot(*client, volume_id, name)));
+  }
+
+  void check_final_state() {
+    worker_tasks.cancel_all();
+    simulator.run_for(3s);
+    for (const auto& [name, image] : images) EXPECT_EQ(read_snapshot(name).file_sizes, image.file_sizes) << name;
+    expect_consistent();
+    for (const auto& [name, image] : images) get_value(run_task(delete_snapshot(*client, volume_id, name)));
+    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
+      const auto has_no_snapshot_state = [](const PartitionTables& tables) {
+        return tables.snapshots.get_volumes().empty() && tables.snapshot_catalog.get_lists().empty();
+      };
+      EXPECT_TRUE(simulator.run_until([&] { return find_leader_index(partition_id, has_no_snapshot_state) >= 0; }, 1min));
+    }
+  }
+
+  const std::unique_ptr<Client> worker = cluster.connect_client("worker");
+  VolumeId volume_id = kRootVolumeId;
+  std::array<InodeId, kPartitionCount> directory_ids{};
+  std::map<std::string, VolumeImage> images;
+  int failed_write_count = 0;
+  TaskScope worker_tasks{worker->get_runtime()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seed, SnapshotFaultsTest, testing::ValuesIn(get_test_seeds(2)),
+                         testing::PrintToStringParamName());
+
+TEST_P(SnapshotFaultsTest, SnapshotsWithoutFaultsAreConsistentAndFailNoWrite) {
+  for (int index = 0; index < 20; ++index) {
+    run_task(take_snapshot(std::to_string(index)));
+    check_new_snapshot(std::to_string(index));
+  }
+  EXPECT_EQ(failed_write_count, 0);
+  check_final_state();
+}
+
+TEST_P(SnapshotFaultsTest, SnapshotsAreConsistentAfterAFailoverInEachStep) {
+  for (const bool is_catalog : {true, false}) {
+    for (const bool is_cut : {false, true}) {
+      const PartitionId partition_id = is_catalog ? 0 : 1 + draw_below(kPartitionCount - 1);
+      const auto list = get_value(run_task(list_snapshots(*client, volume_id)));
+      const SnapshotId last_id = images.empty() ? 0 : list.snapshots().rbegin()->snapshot_id();
+      const auto has_reached_step = [&](const PartitionTables& tables) {
+        return (is_cut ? tables.header.cut_id() : tables.header.snapshot_round().round_id()) > last_id;
+      };
+      const std::string name = fmt::format("partition{}-{}", partition_id, is_cut ? "cut" : "prepared");
+      TaskScope creation(client->get_runtime());
+      creation.spawn(take_snapshot(name));
+      int node_index = -1;
+      ASSERT_TRUE(simulator.run_until(
+          [&] { return (node_index = find_leader_index(partition_id, has_reached_step)) >= 0; }, 1min));
+      // The next entry of the round may reach some voters.
+      simulator.run_for(draw_below(1000) * 1us);
+      cluster.crash_node(node_index);
+      ASSERT_TRUE(simulator.run_until([&] { return creation.get_task_count() == 0; }, 2min));
+      check_new_snapshot(name);
+      get_value(cluster.start_node(node_index));
+    }
+  }
+  check_final_state();
+}
+
+}  // namespace
+}  // namespace quorumfs
