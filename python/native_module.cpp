@@ -91,14 +91,17 @@ py::list decode_names(const std::vector<std::string>& names) {
   return list;
 }
 
-py::list list_snapshot_directory(const FileSystem& file_system, const std::string& volume, const std::string& name, const std::string& path) {
+py::list list_snapshot_directory(const FileSystem& file_system, const std::string& volume,
+                                 const std::string& name, const std::string& path) {
   return decode_names([&] {
     const GilRelease release;
     return file_system.list_snapshot_directory(volume, name, path);
   }());
 }
 
-py::bytes read_snapshot_file(const FileSystem& file_system, const std::string& volume, const std::string& name, const std::string& path, uint64_t offset, uint64_t length) {
+py::bytes read_snapshot_file(const FileSystem& file_system, const std::string& volume,
+                             const std::string& name, const std::string& path, uint64_t offset,
+                             uint64_t length) {
   return [&] {
     const GilRelease release;
     return file_system.read_snapshot_file(volume, name, path, offset, length);
@@ -112,11 +115,7 @@ void bind_volume_types(py::module_& module) {
       .def_readonly("byte_limit", &VolumeLimits::byte_limit)
       .def_readonly("inode_limit", &VolumeLimits::inode_limit);
   py::class_<Volume>(module, "Volume")
-      .def_property_readonly(
-          "path",
-          [](const Volume& volume) {
-            return decode_name(volume.path);
-          })
+      .def_property_readonly("path", [](const Volume& volume) { return decode_name(volume.path); })
       .def_readonly("volume_id", &Volume::volume_id)
       .def_readonly("is_converting", &Volume::is_converting)
       .def_readonly("limits", &Volume::limits)
@@ -124,10 +123,14 @@ void bind_volume_types(py::module_& module) {
   py::class_<Usage>(module, "Usage")
       .def_readonly("used_bytes", &Usage::used_bytes)
       .def_readonly("inode_count", &Usage::inode_count);
-  py::class_<VolumeUsage, Usage>(module, "VolumeUsage").def_readonly("users", &VolumeUsage::users).def_readonly("preserved_bytes", &VolumeUsage::preserved_bytes);
+  py::class_<VolumeUsage, Usage>(module, "VolumeUsage")
+      .def_readonly("users", &VolumeUsage::users)
+      .def_readonly("preserved_bytes", &VolumeUsage::preserved_bytes);
   py::class_<Snapshot>(module, "Snapshot")
-      .def_property_readonly("name", [](const Snapshot& snapshot) { return decode_name(snapshot.name); })
-      .def_property_readonly("holders", [](const Snapshot& snapshot) { return decode_names(snapshot.holders); })
+      .def_property_readonly("name",
+                             [](const Snapshot& snapshot) { return decode_name(snapshot.name); })
+      .def_property_readonly(
+          "holders", [](const Snapshot& snapshot) { return decode_names(snapshot.holders); })
       .def_readonly("time_ns", &Snapshot::time_ns)
       .def_readonly("is_damaged", &Snapshot::is_damaged);
 }
@@ -164,8 +167,8 @@ void bind_file_system(py::module_& module) {
       .def("create_snapshot", &FileSystem::create_snapshot, ReleaseGil())
       .def("delete_snapshot", &FileSystem::delete_snapshot, ReleaseGil())
       .def("set_snapshot_schedule", &FileSystem::set_snapshot_schedule, ReleaseGil())
-.def("list_snapshot_directory", &list_snapshot_directory)
-.def("read_snapshot_file", &read_snapshot_file)
+      .def("list_snapshot_directory", &list_snapshot_directory)
+      .def("read_snapshot_file", &read_snapshot_file)
       .def("set_write_once", &FileSystem::set_write_once, ReleaseGil())
       .def("publish_tree", &FileSystem::publish_tree, ReleaseGil())
       .def("unpublish_tree", &FileSystem::unpublish_tree, ReleaseGil())

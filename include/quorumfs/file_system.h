@@ -195,17 +195,23 @@ class FileSystem {
   // `volume` is the path of a volume's root. Returns its snapshots, oldest first.
   std::vector<Snapshot> list_snapshots(const std::string& volume) const;
   // In these two, `path` starts at the volume's root, and no symlink is followed.
-  std::vector<std::string> list_snapshot_directory(const std::string& volume, const std::string& name, const std::string& path) const;
+  std::vector<std::string> list_snapshot_directory(const std::string& volume,
+                                                   const std::string& name,
+                                                   const std::string& path) const;
   // Returns fewer than `length` bytes only at the end of the file.
-  std::string read_snapshot_file(const std::string& volume, const std::string& name, const std::string& path, uint64_t offset, uint64_t length) const;
+  std::string read_snapshot_file(const std::string& volume, const std::string& name,
+                                 const std::string& path, uint64_t offset, uint64_t length) const;
   // A snapshot cannot be deleted while it has a holder.
-  void hold_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const;
-  void release_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const;
+  void hold_snapshot(const std::string& volume, const std::string& name,
+                     const std::string& holder) const;
+  void release_snapshot(const std::string& volume, const std::string& name,
+                        const std::string& holder) const;
   // These three need admin_key_file.
   void create_snapshot(const std::string& volume, const std::string& name) const;
   void delete_snapshot(const std::string& volume, const std::string& name) const;
   // Sets how many snapshots to keep. An absent count is unchanged, and 0 stops that schedule.
-  void set_snapshot_schedule(const std::string& volume, std::optional<uint32_t> hourly_count, std::optional<uint32_t> daily_count) const;
+  void set_snapshot_schedule(const std::string& volume, std::optional<uint32_t> hourly_count,
+                             std::optional<uint32_t> daily_count) const;
 
  private:
   std::shared_ptr<detail::Session> session_;

@@ -28,14 +28,17 @@ VolumeLimits make_volume_limits(const proto::QuotaLimits& limits) {
 // Returns the value of kOperation(client, volume_id, arguments...).
 template <auto kOperation, typename... Arguments>
 auto run_on_volume(Session& session, const std::string& path, const Arguments&... arguments) {
-  return session.run_operation([&](Client& client) -> decltype(kOperation(client, 0, arguments...)) {
-    QFS_CO_ASSIGN_OR_RETURN(const VolumeId volume_id, co_await resolve_volume(client, path));
-    co_return co_await kOperation(client, volume_id, arguments...);
-  });
+  return session.run_operation(
+      [&](Client& client) -> decltype(kOperation(client, 0, arguments...)) {
+        QFS_CO_ASSIGN_OR_RETURN(const VolumeId volume_id, co_await resolve_volume(client, path));
+        co_return co_await kOperation(client, volume_id, arguments...);
+      });
 }
 
-Task<Result<SnapshotInode>> resolve_snapshot_path(Client& client, VolumeId volume_id, std::string name, std::string path) {
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record, co_await find_snapshot(client, volume_id, name));
+Task<Result<SnapshotInode>> resolve_snapshot_path(Client& client, VolumeId volume_id,
+                                                  std::string name, std::string path) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
+                          co_await find_snapshot(client, volume_id, name));
   co_return co_await SnapshotReader(client).resolve_path({volume_id, record.snapshot_id()}, path);
 }
 
@@ -96,17 +99,22 @@ std::vector<Snapshot> FileSystem::list_snapshots(const std::string& volume) cons
   std::vector<Snapshot> snapshots;
   for (const proto::SnapshotRecord& record : list.snapshots()) {
     snapshots.push_back({record.name(), record.time_ns(),
-                         std::vector(record.holders().begin(), record.holders().end()), record.is_damaged()});
+                         std::vector(record.holders().begin(), record.holders().end()),
+                         record.is_damaged()});
   }
   return snapshots;
 }
 
-std::vector<std::string> FileSystem::list_snapshot_directory(const std::string& volume, const std::string& name, const std::string& path) const {
-  const SnapshotInode directory = run_on_volume<resolve_snapshot_path>(*session_, volume, name, path);
+std::vector<std::string> FileSystem::list_snapshot_directory(const std::string& volume,
+                                                             const std::string& name,
+                                                             const std::string& path) const {
+  const SnapshotInode directory =
+      run_on_volume<resolve_snapshot_path>(*session_, volume, name, path);
   std::vector<std::string> names;
   session_->run_operation([&](Client& client) -> Task<Result<void>> {
     for (std::string last_name;; last_name = names.back()) {
-      QFS_CO_ASSIGN_OR_RETURN(const auto page, co_await SnapshotReader(client).read_directory(directory, last_name));
+      QFS_CO_ASSIGN_OR_RETURN(const auto page,
+                              co_await SnapshotReader(client).read_directory(directory, last_name));
       if (page.empty()) co_return {};
       for (const auto& entry : page) names.push_back(entry.name);
     }
@@ -114,7 +122,9 @@ std::vector<std::string> FileSystem::list_snapshot_directory(const std::string& 
   return names;
 }
 
-std::string FileSystem::read_snapshot_file(const std::string& volume, const std::string& name, const std::string& path, uint64_t offset, uint64_t length) const {
+std::string FileSystem::read_snapshot_file(const std::string& volume, const std::string& name,
+                                           const std::string& path, uint64_t offset,
+                                           uint64_t length) const {
   const SnapshotInode file = run_on_volume<resolve_snapshot_path>(*session_, volume, name, path);
   const Buffer data = session_->run_operation([&](Client& client) -> Task<Result<Buffer>> {
     co_return co_await SnapshotReader(client).read_file(file, offset, length);
@@ -122,24 +132,30 @@ std::string FileSystem::read_snapshot_file(const std::string& volume, const std:
   return {data.data(), data.size()};
 }
 
-void FileSystem::hold_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const {
+void FileSystem::hold_snapshot(const std::string& volume, const std::string& name,
+                               const std::string& holder) const {
   run_on_volume<quorumfs::hold_snapshot>(*session_, volume, name, holder);
 }
 
-void FileSystem::release_snapshot(const std::string& volume, const std::string& name, const std::string& holder) const {
+void FileSystem::release_snapshot(const std::string& volume, const std::string& name,
+                                  const std::string& holder) const {
   run_on_volume<quorumfs::release_snapshot>(*session_, volume, name, holder);
 }
 
 void FileSystem::create_snapshot(const std::string& volume, const std::string& name) const {
-  run_on_volume<quorumfs::create_snapshot>(*connect_with_node_key(*session_), volume, name, kDefaultSnapshotTimeout);
+  run_on_volume<quorumfs::create_snapshot>(*connect_with_node_key(*session_), volume, name,
+                                           kDefaultSnapshotTimeout);
 }
 
 void FileSystem::delete_snapshot(const std::string& volume, const std::string& name) const {
   run_on_volume<quorumfs::delete_snapshot>(*connect_with_node_key(*session_), volume, name);
 }
 
-void FileSystem::set_snapshot_schedule(const std::string& volume, std::optional<uint32_t> hourly_count, std::optional<uint32_t> daily_count) const {
-  run_on_volume<quorumfs::set_snapshot_schedule>(*connect_with_node_key(*session_), volume, hourly_count, daily_count);
+void FileSystem::set_snapshot_schedule(const std::string& volume,
+                                       std::optional<uint32_t> hourly_count,
+                                       std::optional<uint32_t> daily_count) const {
+  run_on_volume<quorumfs::set_snapshot_schedule>(*connect_with_node_key(*session_), volume,
+                                                 hourly_count, daily_count);
 }
 
 }  // namespace quorumfs::api

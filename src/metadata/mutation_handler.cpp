@@ -257,8 +257,8 @@ Task<Result<std::string>> MutationHandler::propose_attempt(proto::PartitionComma
                                                            Deadline deadline) {
   const proto::MutationRequest& mutation = command.mutation();
   if (partition_.get_tables().snapshots.has_prepared_round()) {
- co_await cut_checker_.check_mutation(command, deadline);
-}
+    co_await cut_checker_.check_mutation(command, deadline);
+  }
   PartitionLeader* leader = partition_.find_leader();
   const InodeId inode_id = mutation.set_attributes().inode_id();
   command.set_keeps_read_leases(

@@ -45,9 +45,10 @@ inline constexpr GroupMethod<proto::UpdateSnapshotStateRequest, proto::UpdateSna
     kUpdateSnapshotState{
         {483, "update_snapshot_state", Access::kNode, Queueing::kAfterReading, kCommitWeight},
         Routing::kLeader};
-inline constexpr GroupMethod<proto::QuerySnapshotRequest, proto::QuerySnapshotResponse> kQuerySnapshot{
-    {484, "query_snapshot", Access::kClient}, Routing::kAnyReplica};
-inline constexpr GroupMethod<proto::ScanPreservedExtentsRequest, proto::ScanPreservedExtentsResponse>
+inline constexpr GroupMethod<proto::QuerySnapshotRequest, proto::QuerySnapshotResponse>
+    kQuerySnapshot{{484, "query_snapshot", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::ScanPreservedExtentsRequest,
+                             proto::ScanPreservedExtentsResponse>
     kScanPreservedExtents{{485, "scan_preserved_extents", Access::kClient}, Routing::kAnyReplica};
 
 }  // namespace quorumfs

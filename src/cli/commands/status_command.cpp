@@ -2,8 +2,8 @@
 
 #include "cli/retention_report.h"
 #include "cli/status_report.h"
-#include "cli/volume_report.h"
 #include "cli/version_report.h"
+#include "cli/volume_report.h"
 #include "common/stripe_geometry.h"
 
 namespace quorumfs {
@@ -84,8 +84,9 @@ Json sum_snapshots(const Json& volumes) {
 std::string format_snapshots(const Json& sums) {
   if (sums.is_null()) return "unknown";
   if (sums["snapshot_count"] == 0 && sums["preserved_bytes"] == 0) return "none";
-  return fmt::format("{} listed, {} damaged; {} of file data preserved", format_cell(sums["snapshot_count"]),
-                     format_cell(sums["damaged_snapshot_count"]), format_bytes(sums["preserved_bytes"]));
+  return fmt::format(
+      "{} listed, {} damaged; {} of file data preserved", format_cell(sums["snapshot_count"]),
+      format_cell(sums["damaged_snapshot_count"]), format_bytes(sums["preserved_bytes"]));
 }
 
 void print_summary(const Json& report) {

@@ -23,7 +23,8 @@ class VolumeUsageCommand final : public FileCommand {
     Json report = {{"path", path_},
                    {"volume_id", usage.volume_id},
                    {"used_bytes", usage.total.byte_count},
-                   {"inode_count", usage.total.inode_count}, {"preserved_bytes", usage.preserved_bytes}};
+                   {"inode_count", usage.total.inode_count},
+                   {"preserved_bytes", usage.preserved_bytes}};
     for (const auto& [uid, counters] : usage.by_uid) {
       report["users"].push_back({{"uid", uid},
                                  {"used_bytes", counters.byte_count},
@@ -42,8 +43,8 @@ class VolumeUsageCommand final : public FileCommand {
     for (const auto& [uid, counters] : usage.by_uid) add_row(std::to_string(uid), counters);
     print_table(rows);
     if (usage.preserved_bytes > 0) {
-fmt::print("Snapshots preserve another {}.\n", format_byte_count(usage.preserved_bytes));
-}
+      fmt::print("Snapshots preserve another {}.\n", format_byte_count(usage.preserved_bytes));
+    }
   }
 
   std::string path_;

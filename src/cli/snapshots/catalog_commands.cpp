@@ -75,11 +75,12 @@ void print_json_report(const proto::SnapshotList& list) {
                  {"daily_count", list.schedule().daily_count()},
                  {"snapshots", Json::array()}};
   for (const proto::SnapshotRecord& record : list.snapshots()) {
-    report["snapshots"].push_back({{"name", record.name()},
-                                   {"snapshot_id", record.snapshot_id()},
-                                   {"time_ns", record.time_ns()},
-                                   {"holders", std::vector(record.holders().begin(), record.holders().end())},
-                                   {"is_damaged", record.is_damaged()}});
+    report["snapshots"].push_back(
+        {{"name", record.name()},
+         {"snapshot_id", record.snapshot_id()},
+         {"time_ns", record.time_ns()},
+         {"holders", std::vector(record.holders().begin(), record.holders().end())},
+         {"is_damaged", record.is_damaged()}});
   }
   print_json(report);
 }
@@ -87,10 +88,11 @@ void print_json_report(const proto::SnapshotList& list) {
 void print_text_report(const proto::SnapshotList& list) {
   std::vector<std::vector<std::string>> rows{{"SNAPSHOT", "TIME (UTC)", "STATE", "HOLDERS"}};
   for (const proto::SnapshotRecord& record : list.snapshots()) {
-    rows.push_back({escape_name(record.name()),
-                    fmt::format("{:%F %T}", fmt::gmtime(record.time_ns() / 1'000'000'000)),
-                    record.is_damaged() ? "damaged" : "ready",
-                    record.holders().empty() ? "-" : escape_name(absl::StrJoin(record.holders(), ","))});
+    rows.push_back(
+        {escape_name(record.name()),
+         fmt::format("{:%F %T}", fmt::gmtime(record.time_ns() / 1'000'000'000)),
+         record.is_damaged() ? "damaged" : "ready",
+         record.holders().empty() ? "-" : escape_name(absl::StrJoin(record.holders(), ","))});
   }
   print_table(rows);
   fmt::print("The schedules keep {} hourly and {} daily snapshots.\n",
@@ -108,12 +110,18 @@ class ListCommand final : public SnapshotCommand {
   bool is_json_ = false;
 };
 
-const CommandRegistration<CreateCommand> kCreateRegistration{"snapshot create", "Take a snapshot of a volume"};
-const CommandRegistration<DeleteCommand> kDeleteRegistration{"snapshot delete", "Delete a snapshot"};
-const CommandRegistration<HolderCommand<hold_snapshot>> kHoldRegistration{"snapshot hold", "Protect a snapshot from deletion"};
-const CommandRegistration<HolderCommand<release_snapshot>> kReleaseRegistration{"snapshot release", "Remove a hold"};
-const CommandRegistration<ScheduleCommand> kScheduleRegistration{"snapshot schedule", "Take hourly or daily snapshots of a volume"};
-const CommandRegistration<ListCommand> kListRegistration{"snapshot list", "List the snapshots of a volume"};
+const CommandRegistration<CreateCommand> kCreateRegistration{"snapshot create",
+                                                             "Take a snapshot of a volume"};
+const CommandRegistration<DeleteCommand> kDeleteRegistration{"snapshot delete",
+                                                             "Delete a snapshot"};
+const CommandRegistration<HolderCommand<hold_snapshot>> kHoldRegistration{
+    "snapshot hold", "Protect a snapshot from deletion"};
+const CommandRegistration<HolderCommand<release_snapshot>> kReleaseRegistration{"snapshot release",
+                                                                                "Remove a hold"};
+const CommandRegistration<ScheduleCommand> kScheduleRegistration{
+    "snapshot schedule", "Take hourly or daily snapshots of a volume"};
+const CommandRegistration<ListCommand> kListRegistration{"snapshot list",
+                                                         "List the snapshots of a volume"};
 
 }  // namespace
 }  // namespace quorumfs

@@ -12,7 +12,9 @@ class SnapshotCommand : public FileCommand {
   virtual void add_snapshot_options(CLI::App& app) = 0;
   virtual Task<Result<void>> run_on_volume(Client& client, VolumeId volume_id) = 0;
 
-  void add_name_option(CLI::App& app) { app.add_option("NAME", name_, "The snapshot's name")->required(); }
+  void add_name_option(CLI::App& app) {
+    app.add_option("NAME", name_, "The snapshot's name")->required();
+  }
   const std::string& get_name() const { return name_; }
 
  private:

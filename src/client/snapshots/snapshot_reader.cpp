@@ -26,7 +26,8 @@ FileAttributes to_snapshot_attributes(const proto::InodeAttributes& stored_attri
 DirectoryEntry to_snapshot_entry(const proto::DirectoryEntry& stored_entry) {
   DirectoryEntry entry{stored_entry.name(), stored_entry.inode_id(), stored_entry.file_type()};
   entry.is_volume_root = stored_entry.is_volume_root();
-  if (stored_entry.has_attributes()) entry.attributes = to_snapshot_attributes(stored_entry.attributes());
+  if (stored_entry.has_attributes())
+    entry.attributes = to_snapshot_attributes(stored_entry.attributes());
   return entry;
 }
 
@@ -52,7 +53,8 @@ Task<Result<FileAttributes>> SnapshotReader::get_attributes(SnapshotInode inode)
   co_return to_snapshot_attributes(response.attributes());
 }
 
-Task<Result<DirectoryEntry>> SnapshotReader::look_up_entry(SnapshotInode directory, std::string name) const {
+Task<Result<DirectoryEntry>> SnapshotReader::look_up_entry(SnapshotInode directory,
+                                                           std::string name) const {
   Request request;
   request.set_entry_name(std::move(name));
   QFS_CO_ASSIGN_OR_RETURN(const Response response, co_await send_query(directory, request));
@@ -66,7 +68,8 @@ Task<Result<DirectoryEntry>> SnapshotReader::look_up_entry(SnapshotInode directo
   co_return entry;
 }
 
-Task<Result<SnapshotInode>> SnapshotReader::resolve_path(SnapshotKey snapshot, std::string path) const {
+Task<Result<SnapshotInode>> SnapshotReader::resolve_path(SnapshotKey snapshot,
+                                                         std::string path) const {
   SnapshotInode inode{snapshot, get_volume_root_id(snapshot.volume_id)};
   const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   for (const std::string& name : names) {
@@ -110,7 +113,8 @@ Task<Result<Response>> SnapshotReader::read_extent_page(SnapshotInode file, Rang
   return send_query(file, std::move(request));
 }
 
-Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offset, uint64_t length) const {
+Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offset,
+                                               uint64_t length) const {
   if (length > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "read length {} exceeds the limit of {} bytes",
                          length, kMaxWriteLength);
@@ -121,17 +125,20 @@ Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offs
   while (true) {
     Result<Buffer> data = co_await read_range(file, {offset, offset + length}, deadline);
     // Compaction has moved the data.
-    if (!has_error(data, ErrorCode::kSegmentReclaimed) || runtime.get_time() + kRestartDelay >= deadline) {
+    if (!has_error(data, ErrorCode::kSegmentReclaimed) ||
+        runtime.get_time() + kRestartDelay >= deadline) {
       co_return data;
     }
     co_await runtime.sleep_for(kRestartDelay);
   }
 }
 
-Task<Result<Buffer>> SnapshotReader::read_range(SnapshotInode file, Range range, Deadline deadline) const {
+Task<Result<Buffer>> SnapshotReader::read_range(SnapshotInode file, Range range,
+                                                Deadline deadline) const {
   std::vector<proto::Extent> extents;
   for (uint64_t offset = range.begin; offset < range.end;) {
-    QFS_CO_ASSIGN_OR_RETURN(const Response page, co_await read_extent_page(file, {offset, range.end}));
+    QFS_CO_ASSIGN_OR_RETURN(const Response page,
+                            co_await read_extent_page(file, {offset, range.end}));
     range.end = std::clamp(page.attributes().size(), range.begin, range.end);
     extents.insert(extents.end(), page.extents().begin(), page.extents().end());
     offset = page.end_offset();

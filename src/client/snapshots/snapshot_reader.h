@@ -37,9 +37,11 @@ class SnapshotReader {
   // Returns the next entries after the name `start_after`, or none at the end.
   Task<Result<std::vector<DirectoryEntry>>> read_directory(SnapshotInode directory,
                                                            std::string start_after) const;
-  Task<Result<std::map<std::string, std::string>>> read_extended_attributes(SnapshotInode inode) const;
+  Task<Result<std::map<std::string, std::string>>> read_extended_attributes(
+      SnapshotInode inode) const;
   // Returns the extents of a non-empty prefix of `range`.
-  Task<Result<proto::QuerySnapshotResponse>> read_extent_page(SnapshotInode file, Range range) const;
+  Task<Result<proto::QuerySnapshotResponse>> read_extent_page(SnapshotInode file,
+                                                              Range range) const;
   Task<Result<Buffer>> read_file(SnapshotInode file, uint64_t offset, uint64_t length) const;
 
  private:

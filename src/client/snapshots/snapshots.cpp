@@ -56,14 +56,17 @@ Task<Result<proto::SnapshotList>> list_snapshots(Client& client, VolumeId volume
 }
 
 Task<Result<Record>> find_snapshot(Client& client, VolumeId volume_id, std::string name) {
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await list_snapshots(client, volume_id));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
+                          co_await list_snapshots(client, volume_id));
   for (const Record& record : list.snapshots()) {
     if (record.name() == name) co_return record;
   }
-  co_return make_error(ErrorCode::kNotFound, "snapshot \"{}\" does not exist", absl::CHexEscape(name));
+  co_return make_error(ErrorCode::kNotFound, "snapshot \"{}\" does not exist",
+                       absl::CHexEscape(name));
 }
 
-Task<Result<void>> create_snapshot(Client& client, VolumeId volume_id, std::string name, Duration timeout) {
+Task<Result<void>> create_snapshot(Client& client, VolumeId volume_id, std::string name,
+                                   Duration timeout) {
   Request request = make_request(client, volume_id, std::move(name));
   request.mutable_create_snapshot();
   return change_snapshots(client, std::move(request), client.get_runtime().get_time() + timeout);
@@ -75,13 +78,15 @@ Task<Result<void>> delete_snapshot(Client& client, VolumeId volume_id, std::stri
   return change_snapshots(client, std::move(request), client.get_operation_deadline());
 }
 
-Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name, std::string holder) {
+Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name,
+                                 std::string holder) {
   Request request = make_request(client, volume_id, std::move(name));
   request.set_add_holder(std::move(holder));
   return change_snapshots(client, std::move(request), client.get_operation_deadline());
 }
 
-Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::string name, std::string holder) {
+Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::string name,
+                                    std::string holder) {
   Request request = make_request(client, volume_id, std::move(name));
   request.set_remove_holder(std::move(holder));
   return change_snapshots(client, std::move(request), client.get_operation_deadline());

@@ -12,7 +12,8 @@ inline constexpr Duration kDefaultSnapshotTimeout = 60s;
 // Oldest first.
 Task<Result<proto::SnapshotList>> list_snapshots(Client& client, VolumeId volume_id);
 // Errors: kNotFound.
-Task<Result<proto::SnapshotRecord>> find_snapshot(Client& client, VolumeId volume_id, std::string name);
+Task<Result<proto::SnapshotRecord>> find_snapshot(Client& client, VolumeId volume_id,
+                                                  std::string name);
 
 // Repeats rounds until the snapshot is listed. Errors: kAlreadyExists; kNoSpace beyond
 // kMaxSnapshotCount; kBusy during a conversion; kDeadlineExceeded, after which the last round may
@@ -23,8 +24,10 @@ Task<Result<void>> create_snapshot(Client& client, VolumeId volume_id, std::stri
 Task<Result<void>> delete_snapshot(Client& client, VolumeId volume_id, std::string name);
 
 // These two are idempotent. Errors: kNotFound.
-Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name, std::string holder);
-Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::string name, std::string holder);
+Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name,
+                                 std::string holder);
+Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::string name,
+                                    std::string holder);
 
 // Sets how many snapshots each schedule keeps. An absent count is unchanged, and 0 stops the
 // schedule without a deletion.

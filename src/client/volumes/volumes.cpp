@@ -128,9 +128,11 @@ Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* wal
   QFS_CO_ASSIGN_OR_RETURN(const proto::VolumeList catalog, co_await read_catalog(client));
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, check_volume_deletable(catalog, volume_id)));
 
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await list_snapshots(client, volume_id));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
+                          co_await list_snapshots(client, volume_id));
   if (!list.snapshots().empty()) {
-    co_return make_error(ErrorCode::kBusy, "{}: the volume has {} snapshots", path, list.snapshots_size());
+    co_return make_error(ErrorCode::kBusy, "{}: the volume has {} snapshots", path,
+                         list.snapshots_size());
   }
   if (walk != nullptr) {
     const VisitedEntry directory{

@@ -41,7 +41,8 @@ Task<Result<void>> set_volume_limits(Client& client, std::string path, std::opti
                                      std::optional<uint64_t> byte_limit,
                                      std::optional<uint64_t> inode_limit);
 // With `walk`, it removes the contents first.
-// Errors: kNotEmpty; kBusy for the root volume, snapshots, nested volumes or an unfinished conversion.
+// Errors: kNotEmpty; kBusy for the root volume, snapshots, nested volumes or an unfinished
+// conversion.
 Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* walk);
 
 }  // namespace quorumfs

@@ -13,20 +13,32 @@ void route_request(fuse_req_t request, fuse_ino_t node_id, Arguments... argument
   const Operations& operations = is_snapshot_node(node_id)
                                      ? get_snapshot_operations()
                                      : KernelSession::get_context(request).live_operations;
-  if (operations.*kHandler != nullptr) return (operations.*kHandler)(request, node_id, arguments...);
+  if (operations.*kHandler != nullptr)
+    return (operations.*kHandler)(request, node_id, arguments...);
   fuse_reply_err(request, EROFS);
 }
 
-// Only these two can name a snapshot node in second position: the target of a copy is open for writing.
+// Only these two can name a snapshot node in second position: the target of a copy is open for
+// writing.
 void route_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent_id, const char* name) {
-  if (!is_snapshot_node(parent_id)) return route_request<&Operations::link>(request, node_id, parent_id, name);
+  if (!is_snapshot_node(parent_id))
+    return route_request<&Operations::link>(request, node_id, parent_id, name);
   fuse_reply_err(request, EROFS);
 }
 
 void route_rename(fuse_req_t request, fuse_ino_t old_parent_id, const char* old_name,
                   fuse_ino_t new_parent_id, const char* new_name, unsigned flags) {
   if (!is_snapshot_node(new_parent_id)) {
-    return route_request<&Operations::rename>(request, old_parent_id, old_name, new_parent_id, new_name, flags);
+    return route_request<&Operations::rename>(request, old_parent_id, old_name, new_parent_id,
+                                              new_name, flags);
+  }
+  fuse_reply_err(request, EROFS);
+}
+
+void route_symlink(fuse_req_t request, const char* target, fuse_ino_t parent_id, const char* name) {
+  if (!is_snapshot_node(parent_id)) {
+    return KernelSession::get_context(request).live_operations.symlink(request, target, parent_id,
+                                                                       name);
   }
   fuse_reply_err(request, EROFS);
 }
@@ -35,6 +47,8 @@ template <auto... kHandlers>
 Operations route_handlers(Operations unrouted) {
   Operations routed{};
   ((routed.*kHandlers = route_request<kHandlers>, unrouted.*kHandlers = nullptr), ...);
+  routed.symlink = route_symlink;
+  unrouted.symlink = nullptr;
   // A new handler must be added to the list below.
   const Operations none{};
   QFS_CHECK(std::memcmp(&unrouted, &none, sizeof none) == 0);
@@ -50,9 +64,9 @@ Operations make_routing_operations(const Operations& live_operations) {
       &Operations::getattr, &Operations::getlk, &Operations::getxattr, &Operations::link,
       &Operations::listxattr, &Operations::lookup, &Operations::mkdir, &Operations::mknod,
       &Operations::open, &Operations::opendir, &Operations::read, &Operations::readdir,
-      &Operations::readdirplus, &Operations::readlink, &Operations::release, &Operations::releasedir,
-      &Operations::removexattr, &Operations::rename, &Operations::rmdir, &Operations::setattr,
-      &Operations::setlk, &Operations::setxattr, &Operations::statfs, &Operations::symlink,
+      &Operations::readdirplus, &Operations::readlink, &Operations::release,
+      &Operations::releasedir, &Operations::removexattr, &Operations::rename, &Operations::rmdir,
+      &Operations::setattr, &Operations::setlk, &Operations::setxattr, &Operations::statfs,
       &Operations::unlink, &Operations::write>(live_operations);
   operations.link = route_link;
   operations.rename = route_rename;

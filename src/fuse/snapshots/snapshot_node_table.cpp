@@ -4,7 +4,8 @@
 
 namespace quorumfs {
 
-fuse_ino_t SnapshotNodeTable::add_reference(fuse_ino_t parent_id, std::string name, SnapshotNode node) {
+fuse_ino_t SnapshotNodeTable::add_reference(fuse_ino_t parent_id, std::string name,
+                                            SnapshotNode node) {
   const auto [entry, is_new] =
       node_ids_by_entry_.try_emplace({parent_id, std::move(name), node.inode}, next_node_id_);
   if (is_new) slots_[next_node_id_++] = {std::move(node), entry};

@@ -41,7 +41,8 @@ struct SnapshotListing {
 class SnapshotNodeTable {
  public:
   // See NodeTable.
-  explicit SnapshotNodeTable(uint64_t random_value) : next_node_id_(kSnapshotNodeBit + random_value / 4) {}
+  explicit SnapshotNodeTable(uint64_t random_value)
+      : next_node_id_(kSnapshotNodeBit + random_value / 4) {}
 
   fuse_ino_t add_reference(fuse_ino_t parent_id, std::string name, SnapshotNode node);
   void remove_references(fuse_ino_t node_id, uint64_t count);

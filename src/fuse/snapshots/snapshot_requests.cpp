@@ -42,7 +42,8 @@ Result<void> reply_with_node(KernelRequest& request, fuse_ino_t parent_id, std::
                                .attr = make_status(node),
                                .attr_timeout = to_seconds(kContentsTimeout),
                                .entry_timeout = to_seconds(entry_timeout)};
-  if (fuse_reply_entry(request.get_raw_request(), &entry) != 0) nodes.remove_references(entry.ino, 1);
+  if (fuse_reply_entry(request.get_raw_request(), &entry) != 0)
+    nodes.remove_references(entry.ino, 1);
   return {};
 }
 
@@ -51,7 +52,8 @@ Handler handle_lookup(KernelRequest& request, fuse_ino_t parent_id, std::string 
   const SnapshotReader reader(client);
   const SnapshotNode parent = get_node(request.get_raw_request(), parent_id);
   if (!parent.is_snapshot_list()) {
-    QFS_CO_ASSIGN_OR_RETURN(const DirectoryEntry entry, co_await reader.look_up_entry(parent.inode, name));
+    QFS_CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
+                            co_await reader.look_up_entry(parent.inode, name));
     co_return reply_with_node(request, parent_id, name,
                               {parent.inode.get_child(entry), *entry.attributes}, kContentsTimeout);
   }
@@ -85,23 +87,28 @@ void handle_open(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   fuse_reply_open(request, file);
 }
 
-Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t size, off_t offset, fuse_file_info) {
+Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t size, off_t offset,
+                    fuse_file_info) {
   MountContext& context = request.get_context();
   const SnapshotInode file = context.snapshot_nodes.get_node(node_id).inode;
-  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await SnapshotReader(context.client).read_file(file, offset, size));
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data,
+                          co_await SnapshotReader(context.client).read_file(file, offset, size));
   request.prepare_read_reply();
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
 
-Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name, size_t buffer_size) {
+Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string name,
+                        size_t buffer_size) {
   MountContext& context = request.get_context();
   const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   if (!node.is_snapshot_list()) {
-    QFS_CO_ASSIGN_OR_RETURN(const auto attributes,
-                            co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
-    if (attributes.contains(name)) co_return reply_with_value(request, attributes.at(name), buffer_size);
+    QFS_CO_ASSIGN_OR_RETURN(
+        const auto attributes,
+        co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
+    if (attributes.contains(name))
+      co_return reply_with_value(request, attributes.at(name), buffer_size);
   }
   co_return make_error(ErrorCode::kNoAttribute, "the inode has no such attribute");
 }
@@ -111,8 +118,9 @@ Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id, size_t buff
   const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
   std::string names;
   if (!node.is_snapshot_list()) {
-    QFS_CO_ASSIGN_OR_RETURN(const auto attributes,
-                            co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
+    QFS_CO_ASSIGN_OR_RETURN(
+        const auto attributes,
+        co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
     for (const auto& [name, value] : attributes) names.append(name).push_back('\0');
   }
   co_return reply_with_value(request, names, buffer_size);
@@ -132,7 +140,8 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
 }
 
 // Returns the snapshots that have `directory`.
-Task<Result<std::vector<SnapshotListing::Entry>>> list_versions(Client& client, SnapshotInode directory) {
+Task<Result<std::vector<SnapshotListing::Entry>>> list_versions(Client& client,
+                                                                SnapshotInode directory) {
   QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
                           co_await list_snapshots(client, directory.snapshot.volume_id));
   std::vector<SnapshotListing::Entry> entries(list.snapshots_size());
@@ -140,18 +149,22 @@ Task<Result<std::vector<SnapshotListing::Entry>>> list_versions(Client& client, 
     const proto::SnapshotRecord& record = list.snapshots(static_cast<int>(index));
     const SnapshotInode inode = select_snapshot(directory, record);
     const Result<FileAttributes> attributes = co_await SnapshotReader(client).get_attributes(inode);
-    if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kFileGone)) co_return {};
+    if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kFileGone))
+      co_return {};
     entries[index] = {record.name(), inode, S_IFDIR};
     co_return attributes.map([](const FileAttributes&) {});
   };
-  QFS_CO_RETURN_IF_ERROR(co_await run_until_error(entries.size(), kListingConcurrency, add_version));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await run_until_error(entries.size(), kListingConcurrency, add_version));
   std::erase_if(entries, [](const SnapshotListing::Entry& entry) { return entry.name.empty(); });
   co_return entries;
 }
 
-Task<Result<void>> load_next_page(Client& client, SnapshotNode directory, SnapshotListing& listing) {
+Task<Result<void>> load_next_page(Client& client, SnapshotNode directory,
+                                  SnapshotListing& listing) {
   auto& entries = listing.entries;
-  if (entries.empty()) entries = {{".", directory.inode, S_IFDIR},
+  if (entries.empty())
+    entries = {{".", directory.inode, S_IFDIR},
                {"..", {directory.inode.snapshot, directory.attributes.parent_id}, S_IFDIR}};
   if (directory.is_snapshot_list()) {
     QFS_CO_ASSIGN_OR_RETURN(const auto versions, co_await list_versions(client, directory.inode));
@@ -160,8 +173,9 @@ Task<Result<void>> load_next_page(Client& client, SnapshotNode directory, Snapsh
     co_return {};
   }
   const std::string last_name = entries.back().name == ".." ? "" : entries.back().name;
-  QFS_CO_ASSIGN_OR_RETURN(const std::vector<DirectoryEntry> page,
-                          co_await SnapshotReader(client).read_directory(directory.inode, last_name));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<DirectoryEntry> page,
+      co_await SnapshotReader(client).read_directory(directory.inode, last_name));
   for (const DirectoryEntry& entry : page) {
     entries.push_back({entry.name, directory.inode.get_child(entry), entry.file_type});
   }
@@ -176,7 +190,8 @@ Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer
   MountContext& context = request.get_context();
   const std::shared_ptr<SnapshotListing> listing = context.snapshot_listings.at(file.fh);
   while (std::cmp_greater_equal(offset, listing->entries.size()) && listing->has_more) {
-    QFS_CO_RETURN_IF_ERROR(co_await load_next_page(context.client, context.snapshot_nodes.get_node(node_id), *listing));
+    QFS_CO_RETURN_IF_ERROR(co_await load_next_page(
+        context.client, context.snapshot_nodes.get_node(node_id), *listing));
   }
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
@@ -188,9 +203,11 @@ Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer
     parameters.attr.st_mode = entry.file_type;
     char* destination = buffer.data() + used_size;
     const size_t available_size = buffer_size - used_size;
-    const size_t entry_size =
-        kIsPlus ? fuse_add_direntry_plus(raw_request, destination, available_size, entry.name.c_str(), &parameters, offset)
-                : fuse_add_direntry(raw_request, destination, available_size, entry.name.c_str(), &parameters.attr, offset);
+    const size_t entry_size = kIsPlus
+                                  ? fuse_add_direntry_plus(raw_request, destination, available_size,
+                                                           entry.name.c_str(), &parameters, offset)
+                                  : fuse_add_direntry(raw_request, destination, available_size,
+                                                      entry.name.c_str(), &parameters.attr, offset);
     if (entry_size > available_size) break;
     used_size += entry_size;
   }
@@ -235,7 +252,9 @@ fuse_lowlevel_ops make_snapshot_operations() {
   operations.fsync = reply_with_success;
   operations.release = reply_with_success;
   // The kernel then reads the source and writes the target.
-  operations.copy_file_range = [](fuse_req_t request, auto...) { fuse_reply_err(request, EOPNOTSUPP); };
+  operations.copy_file_range = [](fuse_req_t request, auto...) {
+    fuse_reply_err(request, EOPNOTSUPP);
+  };
   return operations;
 }
 
@@ -243,16 +262,20 @@ fuse_lowlevel_ops make_snapshot_operations() {
 
 Handler reply_with_snapshot_directory(KernelRequest& request, fuse_ino_t parent_id) {
   MountContext& context = request.get_context();
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes directory,
-                          co_await context.client.get_attributes(context.nodes.get_node(parent_id)->handle));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes directory,
+      co_await context.client.get_attributes(context.nodes.get_node(parent_id)->handle));
   proto::SnapshotList list;
   if (context.client.get_cluster_view().check_feature(kVolumesFeature)) {
     QFS_CO_ASSIGN_OR_RETURN(list, co_await list_snapshots(context.client, directory.volume_id));
   }
-  if (list.snapshots().empty()) co_return make_error(ErrorCode::kNotFound, "the volume has no snapshots");
-  const SnapshotNode node{{{directory.volume_id}, directory.handle.inode_id},
-                          {.mode = S_IFDIR | 0555, .link_count = 1, .parent_id = directory.handle.inode_id}};
-  co_return reply_with_node(request, parent_id, std::string(kSnapshotDirectoryName), node, kNameTimeout);
+  if (list.snapshots().empty())
+    co_return make_error(ErrorCode::kNotFound, "the volume has no snapshots");
+  const SnapshotNode node{
+      {{directory.volume_id}, directory.handle.inode_id},
+      {.mode = S_IFDIR | 0555, .link_count = 1, .parent_id = directory.handle.inode_id}};
+  co_return reply_with_node(request, parent_id, std::string(kSnapshotDirectoryName), node,
+                            kNameTimeout);
 }
 
 const fuse_lowlevel_ops& get_snapshot_operations() {

@@ -9,8 +9,8 @@
 
 namespace quorumfs {
 
-// Compares the extents of one partition's files and snapshots with its reverse index. It keeps 16 bytes per
-// extent in memory.
+// Compares the extents of one partition's files and snapshots with its reverse index. It keeps 16
+// bytes per extent in memory.
 class ExtentCheck {
  public:
   ExtentCheck(GroupClient& group_client, PartitionId partition_id,

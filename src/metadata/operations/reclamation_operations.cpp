@@ -90,8 +90,8 @@ uint64_t swap_inode_extents(PartitionTables& tables, InodeId inode_id,
       if (tables.snapshots.has_snapshots(inode.attributes().volume_id())) {
         tables.extent_map.remap_range(inode, replacement.get_slice(range));
       } else {
-      tables.extent_map.clear_range(inode, range, removal_limit);
-      tables.extent_map.add_extent(inode, replacement.get_slice(range));
+        tables.extent_map.clear_range(inode, range, removal_limit);
+        tables.extent_map.add_extent(inode, replacement.get_slice(range));
       }
       swapped_bytes += range.get_length();
     }
@@ -109,7 +109,8 @@ uint64_t swap_preserved_extent(PartitionTables& tables, const PreservedExtent& p
                                const proto::SwapExtentsRequest& request) {
   RangeSet unchanged_ranges;
   for (const proto::Extent& expected : request.expected_extents()) {
-    const FileExtent overlap = FileExtent::from_proto(expected).get_slice(preserved.extent.get_range());
+    const FileExtent overlap =
+        FileExtent::from_proto(expected).get_slice(preserved.extent.get_range());
     if (overlap.length > 0 && overlap == preserved.extent.get_slice(overlap.get_range())) {
       unchanged_ranges.add(overlap.get_range());
     }

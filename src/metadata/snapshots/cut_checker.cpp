@@ -40,8 +40,9 @@ Task<bool> CutChecker::refresh_cut_id(Deadline deadline) {
     is_query_running_ = false;
     query_finished_.notify_all();
   };
-  const Result<proto::GetCutResponse> response = co_await partition_.get_context().group_client.call(
-      kCatalogPartitionId, kGetCut, {}, deadline, {.is_read_only = true});
+  const Result<proto::GetCutResponse> response =
+      co_await partition_.get_context().group_client.call(kCatalogPartitionId, kGetCut, {},
+                                                          deadline, {.is_read_only = true});
   if (!response) co_return false;
   cut_id_ = std::max(cut_id_, response->cut_id());
   last_successful_query_ = query_number;

@@ -54,7 +54,8 @@ Result<Record> change_listed_snapshot(proto::SnapshotList& list, const Request& 
   Record* record = find_record(list, [&](const Record& candidate) {
     return candidate.state() == Record::LISTED && candidate.name() == request.name();
   });
-  if (record == nullptr) return make_snapshot_error(ErrorCode::kNotFound, request, "does not exist");
+  if (record == nullptr)
+    return make_snapshot_error(ErrorCode::kNotFound, request, "does not exist");
   std::set<std::string> holders(record->holders().begin(), record->holders().end());
   if (request.has_add_holder()) {
     holders.insert(request.add_holder());
@@ -177,7 +178,8 @@ void SnapshotCatalog::erase_record(SnapshotKey key) {
   auto& records = *list.mutable_snapshots();
   records.erase(std::remove_if(records.begin(), records.end(),
                                [&](const Record& record) {
-                                 return is_discarded(record) && record.snapshot_id() == key.snapshot_id;
+                                 return is_discarded(record) &&
+                                        record.snapshot_id() == key.snapshot_id;
                                }),
                 records.end());
   save_list(key.volume_id, std::move(list));

@@ -42,8 +42,9 @@ Task<void> SnapshotCoordinator::run_background_work() {
 
 bool SnapshotCoordinator::has_pending_snapshots() const {
   return std::ranges::any_of(get_catalog().get_lists(), [](const auto& entry) {
-    return std::ranges::any_of(entry.second.snapshots(),
-                               [](const Record& record) { return record.state() < Record::LISTED; });
+    return std::ranges::any_of(entry.second.snapshots(), [](const Record& record) {
+      return record.state() < Record::LISTED;
+    });
   });
 }
 
@@ -89,7 +90,8 @@ Task<Result<std::set<VolumeId>>> SnapshotCoordinator::cut_partitions(proto::Snap
   for (PartitionId partition_id = 0; partition_id < reports.size(); ++partition_id) {
     const proto::SnapshotRound& reported = reports[partition_id].round();
     if (reported.round_id() != round.round_id()) {
-      co_return make_error(ErrorCode::kAborted, "partition {} was restored or recovered", partition_id);
+      co_return make_error(ErrorCode::kAborted, "partition {} was restored or recovered",
+                           partition_id);
     }
     failed_ids.insert(reported.failed_volume_ids().begin(), reported.failed_volume_ids().end());
   }
@@ -116,7 +118,8 @@ Task<Result<void>> SnapshotCoordinator::propagate_deletions() {
   if (!erased_keys.empty()) QFS_CO_RETURN_IF_ERROR(co_await propose_change(erasure));
   for (const auto& key : erased_keys) erasure_times_.erase(SnapshotKey::from_proto(key));
   if (request.deleted_snapshots().empty()) co_return {};
-  QFS_CO_RETURN_IF_ERROR(co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
   for (const proto::SnapshotKey& key : request.deleted_snapshots()) {
     erasure_times_[SnapshotKey::from_proto(key)] = runtime_.get_time() + kNameReservationTime;
   }
@@ -137,12 +140,14 @@ Task<void> SnapshotCoordinator::apply_schedules() {
       commands.empty() ? 0s : std::clamp(2 * schedule_backoff_, kPollInterval, kMaxScheduleBackoff);
   next_schedule_time_ = runtime_.get_time() + schedule_backoff_;
   if (commands.empty()) co_return;
-  co_await run_with_concurrency(commands.size(), kScheduleConcurrency, [&](size_t index) -> Task<void> {
-    if (const Result<void> result = co_await propose_change(commands[index]); !result) {
-      QFS_LOG_WARNING("the snapshot schedule of volume_id={}: {}",
-                      commands[index].change_catalog().volume_id(), format_error(result.error()));
-    }
-  });
+  co_await run_with_concurrency(
+      commands.size(), kScheduleConcurrency, [&](size_t index) -> Task<void> {
+        if (const Result<void> result = co_await propose_change(commands[index]); !result) {
+          QFS_LOG_WARNING("the snapshot schedule of volume_id={}: {}",
+                          commands[index].change_catalog().volume_id(),
+                          format_error(result.error()));
+        }
+      });
 }
 
 // The map does not show when a rollback has reached every partition, so this is repeated.
@@ -154,14 +159,16 @@ Task<Result<void>> SnapshotCoordinator::mark_damaged_snapshots() {
   proto::UpdateSnapshotStateRequest request;
   request.set_cut_id(partition_.get_tables().header.cut_id());
   request.set_lists_snapshots(true);
-  QFS_CO_ASSIGN_OR_RETURN(const Responses responses,
-                          co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const Responses responses,
+      co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
   std::map<SnapshotKey, size_t> partition_counts;
   for (const proto::UpdateSnapshotStateResponse& response : responses) {
     for (const auto& key : response.snapshots()) ++partition_counts[SnapshotKey::from_proto(key)];
   }
   // The catalog of a deposed leader lacks the volumes and snapshots of its successor.
-  QFS_CO_RETURN_IF_ERROR(co_await partition_.get_replica().wait_for_read_barrier(runtime_.get_time() + kRequestTimeout));
+  QFS_CO_RETURN_IF_ERROR(co_await partition_.get_replica().wait_for_read_barrier(
+      runtime_.get_time() + kRequestTimeout));
 
   proto::SnapshotCommand command;
   proto::SnapshotKeyList& damaged = *command.mutable_mark_damaged();
@@ -185,7 +192,8 @@ Task<Result<void>> SnapshotCoordinator::mark_damaged_snapshots() {
   }
   if (!damaged.keys().empty()) QFS_CO_RETURN_IF_ERROR(co_await propose_change(command));
   if (!request.deleted_snapshots().empty()) {
-    QFS_CO_RETURN_IF_ERROR(co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await update_partitions(request, runtime_.get_time() + kRequestTimeout));
   }
   next_comparison_time_ = runtime_.get_time() + kComparisonInterval;
   co_return {};
@@ -198,7 +206,8 @@ Task<Result<SnapshotCoordinator::Responses>> SnapshotCoordinator::update_partiti
   if (responses.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
   std::set<PartitionId> failed_ids;
   co_await run_concurrently(responses.size(), [&](PartitionId partition_id) -> Task<void> {
-    auto response = co_await context.group_client.call(partition_id, kUpdateSnapshotState, request, deadline);
+    auto response =
+        co_await context.group_client.call(partition_id, kUpdateSnapshotState, request, deadline);
     if (response) {
       responses[partition_id] = std::move(*response);
     } else {
@@ -206,7 +215,8 @@ Task<Result<SnapshotCoordinator::Responses>> SnapshotCoordinator::update_partiti
     }
   });
   if (failed_ids.empty()) co_return responses;
-  co_return make_error(ErrorCode::kUnavailable, "no answer from partitions {}", fmt::join(failed_ids, ", "));
+  co_return make_error(ErrorCode::kUnavailable, "no answer from partitions {}",
+                       fmt::join(failed_ids, ", "));
 }
 
 Task<Result<void>> SnapshotCoordinator::propose_change(proto::SnapshotCommand change) {

@@ -66,7 +66,8 @@ Result<void> check_volume_allows_change(const PartitionTables& tables,
   for (const auto& [volume_id, volume] : volumes) {
     if (request.has_create_snapshot() && volume.is_converting() &&
         (volume_id == request.volume_id() || volume.parent_volume_id() == request.volume_id())) {
-      return make_error(ErrorCode::kBusy, "the conversion of volume_id={} is unfinished", volume_id);
+      return make_error(ErrorCode::kBusy, "the conversion of volume_id={} is unfinished",
+                        volume_id);
     }
   }
   return {};
@@ -94,12 +95,14 @@ std::string apply_snapshot_command(PartitionTables& tables, const Command& comma
       erase_unused_rows(tables);
       break;
     case Command::kChangeCatalog:
-      return encode_result(check_volume_allows_change(tables, command.change_catalog()).and_then([&] {
-        return catalog.apply_change(command.change_catalog());
-      }));
+      return encode_result(
+          check_volume_allows_change(tables, command.change_catalog()).and_then([&] {
+            return catalog.apply_change(command.change_catalog());
+          }));
     case Command::kStartRound:
       // A fence before the finalization has not raised the cut id.
-      catalog.start_round(std::max(tables.header.cut_id(), tables.header.generation_floor()) + 1, time_ns);
+      catalog.start_round(std::max(tables.header.cut_id(), tables.header.generation_floor()) + 1,
+                          time_ns);
       tables.snapshots.prepare_round(catalog.get_active_round());
       break;
     case Command::kFinishRound:
@@ -141,7 +144,8 @@ Result<void> admit_mutation_to_round(PartitionTables& tables,
   const std::optional<VolumeId> volume_id = find_unchecked_volume(tables, command);
   if (!volume_id) return {};
   if (!command.skips_cut_check()) {
-    return make_error(ErrorCode::kConflict, "a snapshot of volume_id={} is being taken", *volume_id);
+    return make_error(ErrorCode::kConflict, "a snapshot of volume_id={} is being taken",
+                      *volume_id);
   }
   tables.snapshots.fail_volume(*volume_id);
   return {};

@@ -34,7 +34,8 @@ class SnapshotView {
     return inode;
   }
 
-  Result<void> look_up_entry(InodeId directory_id, const std::string& name, Response& response) const {
+  Result<void> look_up_entry(InodeId directory_id, const std::string& name,
+                             Response& response) const {
     QFS_RETURN_IF_ERROR(validate_name(name));
     const std::string key = keys::make_entry_key(directory_id, name);
     std::optional<proto::DirectoryEntry> entry(std::in_place);
@@ -47,7 +48,8 @@ class SnapshotView {
   }
 
   // The page ends at the lower of the names at which the two scans reach their row limit.
-  void read_directory(InodeId directory_id, const std::string& start_after, Response& response) const {
+  void read_directory(InodeId directory_id, const std::string& start_after,
+                      Response& response) const {
     const std::string begin = keys::make_entry_key(directory_id, start_after) + '\1';
     std::string end = get_prefix_end(keys::make_entry_key(directory_id));
     std::map<std::string, proto::DirectoryEntry> entries;
@@ -184,7 +186,8 @@ proto::ScanPreservedExtentsResponse scan_preserved_extents(
                         page.set_resume_key(std::string(key.substr(prefix.size())));
                         return false;
                       }
-                      const auto preserved = PreservedExtent::from_row(parse_preserved_row(key, value));
+                      const auto preserved =
+                          PreservedExtent::from_row(parse_preserved_row(key, value));
                       proto::FileExtent& row = *page.add_extents();
                       row.set_inode_id(preserved.layer.inode_id);
                       preserved.extent.copy_to_proto(*row.mutable_extent());

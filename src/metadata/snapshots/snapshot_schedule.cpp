@@ -39,8 +39,10 @@ void plan_schedule(const proto::SnapshotList& list, uint32_t kept_count, const s
 Changes plan_scheduled_changes(const proto::SnapshotList& list, int64_t time_ns) {
   const std::tm time = fmt::gmtime(time_ns / 1'000'000'000);
   Changes changes;
-  plan_schedule(list, list.schedule().hourly_count(), "hourly-", fmt::format("{:%Y%m%dT%H}", time), changes);
-  plan_schedule(list, list.schedule().daily_count(), "daily-", fmt::format("{:%Y%m%d}", time), changes);
+  plan_schedule(list, list.schedule().hourly_count(), "hourly-", fmt::format("{:%Y%m%dT%H}", time),
+                changes);
+  plan_schedule(list, list.schedule().daily_count(), "daily-", fmt::format("{:%Y%m%d}", time),
+                changes);
   return changes;
 }
 

@@ -20,7 +20,8 @@ Task<Result<proto::SnapshotRecord>> handle_change_snapshots(Replica& replica,
                                                             proto::ChangeSnapshotsRequest request,
                                                             RequestContext context) {
   if (replica.get_group_id() != kCatalogPartitionId) {
-    co_return make_error(ErrorCode::kInvalidArgument, "partition {} has no catalog", replica.get_group_id());
+    co_return make_error(ErrorCode::kInvalidArgument, "partition {} has no catalog",
+                         replica.get_group_id());
   }
   QFS_CO_RETURN_IF_ERROR(validate_snapshot_change(request));
   if (context.principal.access != Access::kNode && !request.has_add_holder() &&
@@ -31,8 +32,9 @@ Task<Result<proto::SnapshotRecord>> handle_change_snapshots(Replica& replica,
       replica, partition, partition.get_context().cluster_view, kVolumesFeature, context.deadline));
   proto::PartitionCommand command;
   *command.mutable_snapshot_command()->mutable_change_catalog() = request;
-  QFS_CO_ASSIGN_OR_RETURN(proto::SnapshotRecord record,
-                          co_await propose_command<proto::SnapshotRecord>(replica, command, context.deadline));
+  QFS_CO_ASSIGN_OR_RETURN(
+      proto::SnapshotRecord record,
+      co_await propose_command<proto::SnapshotRecord>(replica, command, context.deadline));
   WaitQueue& catalog_queue = partition.get_snapshot_catalog_queue();
   catalog_queue.notify_all();
 
@@ -61,7 +63,8 @@ Task<Result<proto::UpdateSnapshotStateResponse>> handle_update_state(
   QFS_CO_RETURN_IF_ERROR(
       co_await raise_format_version(replica, partition, kVolumesFeature.version, context.deadline));
   if (request.cut_id() > partition.get_tables().header.cut_id() ||
-      request.prepared_round().round_id() > partition.get_tables().header.snapshot_round().round_id() ||
+      request.prepared_round().round_id() >
+          partition.get_tables().header.snapshot_round().round_id() ||
       !request.deleted_snapshots().empty()) {
     proto::PartitionCommand command;
     *command.mutable_snapshot_command()->mutable_update_state() = request;

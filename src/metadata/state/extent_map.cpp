@@ -34,16 +34,19 @@ ExtentMap::ExtentMap(GroupStore& store, ExtentStore& extents,
   store_.scan(keys::get_tag_begin(keys::kGarbageTag), keys::get_tag_end(keys::kGarbageTag),
               [&](std::string_view key, std::string_view value) {
                 keys::KeyParser parser(key);
-VarintReader reader(value);
+                VarintReader reader(value);
                 garbage_[{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>(),
-                          parser.read_integer<uint64_t>()}] = {reader.read_varint(), reader.read_optional_varint(), reader.read_optional_varint()};
+                          parser.read_integer<uint64_t>()}] = {reader.read_varint(),
+                                                               reader.read_optional_varint(),
+                                                               reader.read_optional_varint()};
                 return true;
               });
 }
 
 ExtentMap::SectionList ExtentMap::list_sections(const proto::InodeRecord& inode, Range range) {
   SectionList sections;
-  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin), inode.attributes().volume_id(), inode.birth_id()};
+  ExtentLayer layer{get_original_inode_id(inode), get_layer_index(inode, range.begin),
+                    inode.attributes().volume_id(), inode.birth_id()};
   for (auto next_region = find_next_region(inode, range.begin); range.begin < range.end;
        ++next_region) {
     const bool is_last = next_region == inode.regions().end();
@@ -113,7 +116,8 @@ uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, Snapsho
           const uint64_t end = preserved.extent.get_end();
           const bool is_visible = preserved.lifetime.contains(snapshot_id);
           if (is_visible) visible_extents.push_back(preserved.extent.get_slice(section.range));
-          if (--preserved_row_budget <= 0) range.end = std::min({range.end, section.range.end, end});
+          if (--preserved_row_budget <= 0)
+            range.end = std::min({range.end, section.range.end, end});
           // A visible extent can begin before an invisible one and end after it.
           return end < std::min(range.end, section.range.end) + (is_visible ? 0 : kMaxStripeLength);
         });
@@ -234,7 +238,8 @@ void ExtentMap::store_garbage(ExtentLayer layer, Range range) {
     garbage_[{layer.inode_id, layer.index, range.end}] = {range.begin};
   } else {
     store_.put(key, encode_varints(range.begin, layer.volume_id, layer.cut_id));
-    garbage_[{layer.inode_id, layer.index, range.end}] = {range.begin, layer.volume_id, layer.cut_id};
+    garbage_[{layer.inode_id, layer.index, range.end}] = {range.begin, layer.volume_id,
+                                                          layer.cut_id};
   }
   statistics_.set_garbage_range_count(garbage_.size());
 }

@@ -32,8 +32,8 @@ class ExtentMap {
   void scan_range(const proto::InodeRecord& inode, Range range,
                   absl::FunctionRef<bool(const FileExtent&)> visitor) const;
 
-  // Adds the extents that the snapshot has in a non-empty prefix of `range` to `extents`, in order and
-  // trimmed. `inode` is the snapshot's version. Returns the end of that prefix.
+  // Adds the extents that the snapshot has in a non-empty prefix of `range` to `extents`, in order
+  // and trimmed. `inode` is the snapshot's version. Returns the end of that prefix.
   uint64_t read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id, Range range,
                                ExtentList& extents) const;
 

@@ -33,7 +33,8 @@ void read_lengths(VarintReader& reader, uint64_t end, FileExtent& extent) {
   extent.file_offset = end - extent.length;
 }
 
-FileExtent decode_extent(std::string_view key, std::string_view value, SnapshotId* birth_id = nullptr) {
+FileExtent decode_extent(std::string_view key, std::string_view value,
+                         SnapshotId* birth_id = nullptr) {
   FileExtent extent;
   VarintReader reader(value);
   read_lengths(reader, decode_key_integer<uint64_t>(key, key.size() - sizeof(uint64_t)), extent);

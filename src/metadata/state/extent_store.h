@@ -54,8 +54,8 @@ class ExtentStore {
   // `extent`, this splits it there.
   void remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range);
 
-  // Maps the range of `replacement`, which has no hole in the layer, to a copy of its data. Each byte
-  // stays in the same snapshots. `end_limit` is as in scan_extents().
+  // Maps the range of `replacement`, which has no hole in the layer, to a copy of its data. Each
+  // byte stays in the same snapshots. `end_limit` is as in scan_extents().
   void remap_range(ExtentLayer layer, const FileExtent& replacement, uint64_t end_limit);
 
   void insert_preserved_extent(const PreservedExtent& preserved);

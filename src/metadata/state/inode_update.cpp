@@ -90,7 +90,8 @@ void InodeUpdate::clear_set_id_bits(int64_t time_ns) {
                                       ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
 }
 
-void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns, SnapshotId cut_id) {
+void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns,
+                                SnapshotId cut_id) {
   proto::InodeAttributes& directory = change_attributes(time_ns);
   directory.set_mtime_ns(time_ns);
   const std::string key = keys::make_entry_key(get_inode_id(), step.name());
@@ -102,7 +103,8 @@ void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time
   }
   if (step.has_old_entry()) {
     add_to_entry_count(directory, step.old_entry(), -1);
-    if (const RowLifetime lifetime{volume_id, step.old_entry().birth_id(), stamp}; !lifetime.is_empty()) {
+    if (const RowLifetime lifetime{volume_id, step.old_entry().birth_id(), stamp};
+        !lifetime.is_empty()) {
       put_preserved_row(tables_.store, {key, step.old_entry().SerializeAsString(), lifetime});
     }
   }

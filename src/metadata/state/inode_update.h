@@ -39,7 +39,8 @@ class InodeUpdate {
   const PartitionTables& get_tables() const { return tables_; }
   PartitionTables& get_tables() { return tables_; }
 
-  // Every change that a client can see starts with this call, which preserves the inode for snapshots and sets ctime.
+  // Every change that a client can see starts with this call, which preserves the inode for
+  // snapshots and sets ctime.
   proto::InodeAttributes& change_attributes(int64_t time_ns);
   // Stores `extents` without gaps from `offset` on, and extends the file to their end.
   void write_extents(uint64_t offset, const ExtentList& extents, int64_t time_ns);

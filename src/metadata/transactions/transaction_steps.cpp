@@ -130,7 +130,8 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
     return make_conflict_error(step.inode_id());
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return {};
   if (step.kind() == Step::UPDATE_CATALOG) {
-    QFS_RETURN_IF_ERROR(check_snapshots_allow_change(tables, mutation.request, step.catalog_change()));
+    QFS_RETURN_IF_ERROR(
+        check_snapshots_allow_change(tables, mutation.request, step.catalog_change()));
     return tables.catalog.prepare_step(mutation.request, step.catalog_change());
   }
 
@@ -166,8 +167,8 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
   if (step.kind() == Step::LOCK_DIRECTORY_MOVES) return;
   if (step.kind() == Step::UPDATE_CATALOG) {
     if (step.catalog_change().erases_record()) {
- tables.snapshot_catalog.erase_schedule(step.catalog_change().volume_id());
-}
+      tables.snapshot_catalog.erase_schedule(step.catalog_change().volume_id());
+    }
     return tables.catalog.commit_step(transaction.request(), step.catalog_change());
   }
   InodeUpdate inode(tables, step.inode_id());
@@ -175,7 +176,8 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
   if (!inode.exists()) return;
   if (step.kind() == Step::ENTRY) {
     if (!step.changes_entry()) return;
-    return inode.replace_entry(step, get_entry_change_time(transaction, inode.get_attributes()), transaction.cut_id());
+    return inode.replace_entry(step, get_entry_change_time(transaction, inode.get_attributes()),
+                               transaction.cut_id());
   }
   const Operation& operation = get_step_operation(step);
   const Mutation mutation = get_mutation(transaction);

@@ -88,7 +88,8 @@ Result<proto::VolumeStatusList> UsageAggregator::get_status(
   list.set_total_inode_count(total_inode_count_);
   std::map<VolumeId, uint64_t> preserved_bytes;
   for (const auto& [partition_id, report] : reports_) {
-    for (const auto& [volume_id, byte_count] : report.preserved_bytes) preserved_bytes[volume_id] += byte_count;
+    for (const auto& [volume_id, byte_count] : report.preserved_bytes)
+      preserved_bytes[volume_id] += byte_count;
   }
   for (const proto::VolumeRecord* record :
        partition_.get_tables().catalog.select_records(request)) {
@@ -96,7 +97,8 @@ Result<proto::VolumeStatusList> UsageAggregator::get_status(
     *status.mutable_record() = *record;
     status.mutable_record()->clear_user_limits();
     get_sum({record->volume_id()}).copy_to_proto(status);
-    summarize_snapshots(partition_.get_tables().snapshot_catalog.get_list(record->volume_id()), status);
+    summarize_snapshots(partition_.get_tables().snapshot_catalog.get_list(record->volume_id()),
+                        status);
     status.set_preserved_bytes(preserved_bytes[record->volume_id()]);
     if (const auto path = paths_.find(record->volume_id()); path != paths_.end()) {
       status.set_path(path->second);
@@ -194,12 +196,19 @@ void UsageAggregator::export_metrics() {
     };
     set_gauge("volume_used_bytes", "Allocated bytes of the volume's files", status.byte_count());
     set_gauge("volume_used_inodes", "Inodes of the volume", status.inode_count());
-    set_gauge("volume_preserved_bytes", "File data that only the volume's snapshots have", status.preserved_bytes());
+    set_gauge("volume_preserved_bytes", "File data that only the volume's snapshots have",
+              status.preserved_bytes());
     set_gauge("volume_snapshots", "Listed snapshots of the volume", status.snapshot_count());
-    set_gauge("volume_damaged_snapshots", "Snapshots of the volume that a restore or recovery has damaged", status.damaged_snapshot_count());
-    set_gauge("volume_newest_snapshot_time_seconds", "Unix time of the volume's newest snapshot, or 0", status.newest_snapshot_time_ns() / 1'000'000'000);
+    set_gauge("volume_damaged_snapshots",
+              "Snapshots of the volume that a restore or recovery has damaged",
+              status.damaged_snapshot_count());
+    set_gauge("volume_newest_snapshot_time_seconds",
+              "Unix time of the volume's newest snapshot, or 0",
+              status.newest_snapshot_time_ns() / 1'000'000'000);
     if (status.snapshot_interval_seconds() > 0) {
-      set_gauge("volume_snapshot_interval_seconds", "Interval of the volume's most frequent schedule", status.snapshot_interval_seconds());
+      set_gauge("volume_snapshot_interval_seconds",
+                "Interval of the volume's most frequent schedule",
+                status.snapshot_interval_seconds());
     }
     const proto::QuotaLimits& limits = status.record().limits();
     if (limits.has_byte_count()) {

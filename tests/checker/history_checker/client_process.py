@@ -25,6 +25,7 @@ from .path_workload import PathWorkload
 from .quota_workload import run_quota_thread
 from .recorder import Recorder, start_thread
 from .serial_workload import run_serial_reader
+from .snapshot_workload import run_snapshot_thread
 
 # Several times the longest documented timeout of a request.
 HANG_TIMEOUT_SECONDS = 60
@@ -98,6 +99,9 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
             "job": lambda: run_job_thread(directory, recorder, client == 0, stop_event),
         }
     if isinstance(file_system, Library):
+        functions["snapshot"] = functools.partial(
+            run_snapshot_thread, file_system.client, recorder, stop_event
+        )
         functions["quota"] = functools.partial(
             run_quota_thread, file_system.client, recorder, stop_event
         )

@@ -16,6 +16,7 @@ from .lock_workload import LOCK_KEY, find_exclusion_violations
 from .models import CONTENT_ACTIONS, READ_ACTIONS, WRITE_ACTIONS, find_model_violation
 from .open_files import find_lost_open_files
 from .quota_workload import QUOTA_KEY, find_quota_violations
+from .snapshot_workload import SNAPSHOT_KEY, find_snapshot_violations
 
 WRITE_DEADLINE_SECONDS = 2.0
 WRITE_QUORUM = 12
@@ -42,6 +43,7 @@ _RULES_BY_KEY = {
     LOG_KEY: ("overwritten_append", find_overwritten_appends),
     JOB_KEY: ("repeated_rename", find_repeated_claims),
     QUOTA_KEY: ("quota", find_quota_violations),
+    SNAPSHOT_KEY: ("snapshot", find_snapshot_violations),
     FRAME_KEY: ("write_once", find_frame_violations),
     TREE_KEY: ("published_tree", find_tree_violations),
     UNNAMED_KEY: ("unnamed_file", find_unnamed_file_violations),

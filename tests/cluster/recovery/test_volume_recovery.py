@@ -1,6 +1,8 @@
 """Volumes after `admin restore` and `admin recover`."""
 
-from administration import write_file
+import pytest
+
+from administration import read_file, write_file
 from local_cluster import wait_until
 from test_recovery_inconsistencies import create_directory_in_partition, lose_changes_of_partition
 
@@ -45,4 +47,28 @@ def test_recovery_of_partition_0_makes_the_catalog_agree_with_the_inodes(start_c
     (problem,) = cluster.get_report("fsck", check=False)["problems"]
     assert problem["kind"] == "volume_mismatch" and "/converted/reverted" in problem["description"]
     cluster.run_command("volume", "create", "--existing", "/converted")
+    cluster.run_command("fsck")
+
+
+@pytest.mark.parametrize("partition_id, damaged_prefix", [(0, "recovered-"), (1, "tuesday")])
+def test_recovery_marks_the_snapshots_that_it_undoes(start_cluster, partition_id, damaged_prefix):
+    def list_damaged_names():
+        snapshots = cluster.get_report("snapshot", "list", "/")["snapshots"]
+        return [snapshot["name"] for snapshot in snapshots if snapshot["is_damaged"]]
+
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    create_directory_in_partition(cluster, "/shot", 1)
+    contents = write_file(cluster, "/shot/frame", 4096)
+    cluster.run_command("snapshot", "create", "/", "monday")
+    cluster.run_command("rm", "-r", "/shot")
+    lose_changes_of_partition(
+        cluster, partition_id, lambda: cluster.run_command("snapshot", "create", "/", "tuesday"))
+
+    cluster.run_command("snapshot", "create", "/", "wednesday")
+    wait_until(list_damaged_names)
+    (damaged_name,) = list_damaged_names()
+    assert damaged_name.startswith(damaged_prefix)
+    cluster.run_command("snapshot", "delete", "/", damaged_name)
+    cluster.run_command("snapshot", "restore", "/", "monday", "shot", "/shot")
+    assert read_file(cluster, "/shot/frame") == contents
     cluster.run_command("fsck")

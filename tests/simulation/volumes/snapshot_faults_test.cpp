@@ -42,7 +42,9 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
   Task<void> append_in_turn(std::string name) {
     std::vector<FileHandle> files;
     for (const InodeId directory_id : directory_ids) {
-      files.push_back(get_value(co_await worker->create_file(directory_id, name, CreateMode::kExclusive)).handle);
+      files.push_back(
+          get_value(co_await worker->create_file(directory_id, name, CreateMode::kExclusive))
+              .handle);
     }
     for (uint64_t offset = 0;; ++offset) {
       for (const FileHandle file : files) {
@@ -59,8 +61,8 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
     get_value(co_await worker->create_file(directory_ids[0], name, CreateMode::kExclusive));
     for (size_t index = 0;;) {
       const size_t next_index = (index + 1) % kPartitionCount;
-      const Result<void> moved =
-          co_await worker->rename_entry(directory_ids[index], name, directory_ids[next_index], name);
+      const Result<void> moved = co_await worker->rename_entry(directory_ids[index], name,
+                                                               directory_ids[next_index], name);
       if (moved || has_error(moved, ErrorCode::kNotFound)) index = next_index;
       co_await limit_rate();
     }
@@ -70,12 +72,15 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
 
   VolumeImage read_snapshot(const std::string& name) {
     const SnapshotReader reader(*client);
-    const SnapshotKey key{volume_id, get_value(run_task(find_snapshot(*client, volume_id, name))).snapshot_id()};
+    const SnapshotKey key{
+        volume_id, get_value(run_task(find_snapshot(*client, volume_id, name))).snapshot_id()};
     VolumeImage image;
     for (const InodeId directory_id : directory_ids) {
       const SnapshotInode directory{key, directory_id};
-      for (const DirectoryEntry& entry : get_value(run_task(reader.read_directory(directory, "")))) {
-        const Buffer data = get_value(run_task(reader.read_file(directory.get_child(entry), 0, 1 << 20)));
+      for (const DirectoryEntry& entry :
+           get_value(run_task(reader.read_directory(directory, "")))) {
+        const Buffer data =
+            get_value(run_task(reader.read_file(directory.get_child(entry), 0, 1 << 20)));
         EXPECT_EQ(std::string(data.data(), data.size()), std::string(data.size(), 'x'));
         image.file_sizes[entry.name].push_back(data.size());
       }
@@ -87,7 +92,8 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
     const VolumeImage& image = images[name] = read_snapshot(name);
     EXPECT_EQ(image.file_sizes.size(), 2 * kWorkerCount);
     for (const auto& [file_name, sizes] : image.file_sizes) {
-      SCOPED_TRACE(fmt::format("{} in snapshot {}: {}", file_name, name, testing::PrintToString(sizes)));
+      SCOPED_TRACE(
+          fmt::format("{} in snapshot {}: {}", file_name, name, testing::PrintToString(sizes)));
       EXPECT_EQ(sizes.size(), file_name.starts_with("token") ? 1 : kPartitionCount);
       EXPECT_TRUE(std::ranges::is_sorted(sizes, std::greater()));
       EXPECT_LE(sizes.front(), sizes.back() + 1);
@@ -95,10 +101,12 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
   }
 
   // Returns -1 unless the partition has a leader whose state satisfies `predicate`.
-  int find_leader_index(PartitionId partition_id, const std::function<bool(const PartitionTables&)>& predicate) {
+  int find_leader_index(PartitionId partition_id,
+                        const std::function<bool(const PartitionTables&)>& predicate) {
     for (int index = 0; index < cluster.get_node_count(); ++index) {
       Node* node = cluster.find_node(index);
-      const auto replica = node != nullptr ? node->find_group_host()->find_replica(partition_id) : nullptr;
+      const auto replica =
+          node != nullptr ? node->find_group_host()->find_replica(partition_id) : nullptr;
       if (replica && replica->is_leader() &&
           predicate(dynamic_cast<Partition&>(replica->get_state_machine()).get_tables())) {
         return index;
@@ -114,14 +122,18 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
   void check_final_state() {
     worker_tasks.cancel_all();
     simulator.run_for(3s);
-    for (const auto& [name, image] : images) EXPECT_EQ(read_snapshot(name).file_sizes, image.file_sizes) << name;
+    for (const auto& [name, image] : images)
+      EXPECT_EQ(read_snapshot(name).file_sizes, image.file_sizes) << name;
     expect_consistent();
-    for (const auto& [name, image] : images) get_value(run_task(delete_snapshot(*client, volume_id, name)));
+    for (const auto& [name, image] : images)
+      get_value(run_task(delete_snapshot(*client, volume_id, name)));
     for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
       const auto has_no_snapshot_state = [](const PartitionTables& tables) {
-        return tables.snapshots.get_volumes().empty() && tables.snapshot_catalog.get_lists().empty();
+        return tables.snapshots.get_volumes().empty() &&
+               tables.snapshot_catalog.get_lists().empty();
       };
-      EXPECT_TRUE(simulator.run_until([&] { return find_leader_index(partition_id, has_no_snapshot_state) >= 0; }, 1min));
+      EXPECT_TRUE(simulator.run_until(
+          [&] { return find_leader_index(partition_id, has_no_snapshot_state) >= 0; }, 1min));
     }
   }
 
@@ -152,14 +164,17 @@ TEST_P(SnapshotFaultsTest, SnapshotsAreConsistentAfterAFailoverInEachStep) {
       const auto list = get_value(run_task(list_snapshots(*client, volume_id)));
       const SnapshotId last_id = images.empty() ? 0 : list.snapshots().rbegin()->snapshot_id();
       const auto has_reached_step = [&](const PartitionTables& tables) {
-        return (is_cut ? tables.header.cut_id() : tables.header.snapshot_round().round_id()) > last_id;
+        return (is_cut ? tables.header.cut_id() : tables.header.snapshot_round().round_id()) >
+               last_id;
       };
-      const std::string name = fmt::format("partition{}-{}", partition_id, is_cut ? "cut" : "prepared");
+      const std::string name =
+          fmt::format("partition{}-{}", partition_id, is_cut ? "cut" : "prepared");
       TaskScope creation(client->get_runtime());
       creation.spawn(take_snapshot(name));
       int node_index = -1;
       ASSERT_TRUE(simulator.run_until(
-          [&] { return (node_index = find_leader_index(partition_id, has_reached_step)) >= 0; }, 1min));
+          [&] { return (node_index = find_leader_index(partition_id, has_reached_step)) >= 0; },
+          1min));
       // The next entry of the round may reach some voters.
       simulator.run_for(draw_below(1000) * 1us);
       cluster.crash_node(node_index);

@@ -70,7 +70,8 @@ class SnapshotPartitionTest : public testing::Test, public TestPartition {
   }
   void add_bytes(const FileExtent& extent, FileImage& image) const {
     for (uint32_t index = 0; index < extent.length; ++index) {
-      const BytePosition origin = find_origin({extent.fragment_offset, extent.stripe_data_offset + index});
+      const BytePosition origin =
+          find_origin({extent.fragment_offset, extent.stripe_data_offset + index});
       ASSERT_TRUE(image.bytes.emplace(extent.file_offset + index, origin).second);
     }
   }
@@ -100,9 +101,11 @@ class SnapshotPartitionTest : public testing::Test, public TestPartition {
     while (true) {
       const auto page = get_value(send_query(snapshot_id, kRootInodeId, request));
       for (const proto::DirectoryEntry& entry : page.entries()) {
-        EXPECT_TRUE(tree.emplace(entry.name(), read_snapshot_file(snapshot_id, entry.attributes())).second);
+        EXPECT_TRUE(
+            tree.emplace(entry.name(), read_snapshot_file(snapshot_id, entry.attributes())).second);
         request.set_entry_name(entry.name());
-        EXPECT_EQ(get_value(send_query(snapshot_id, kRootInodeId, request)).entries(0).inode_id(), entry.inode_id());
+        EXPECT_EQ(get_value(send_query(snapshot_id, kRootInodeId, request)).entries(0).inode_id(),
+                  entry.inode_id());
       }
       if (!page.has_resume_name()) return tree;
       request.set_start_after_name(page.resume_name());
@@ -117,9 +120,11 @@ class SnapshotPartitionTest : public testing::Test, public TestPartition {
       if (!entry) continue;
       proto::InodeRecord buffer;
       const proto::InodeRecord& inode = *get_tables().inodes.find_inode(entry->inode_id(), buffer);
-      FileImage& image = tree[entry->name()] = {inode.attributes().size(), inode.attributes().ctime_ns()};
+      FileImage& image =
+          tree[entry->name()] = {inode.attributes().size(), inode.attributes().ctime_ns()};
       for (const std::string& name : list_extended_attribute_names(store, inode)) {
-        image.extended_attributes[name] = *store.get(keys::make_extended_attribute_key(entry->inode_id(), name));
+        image.extended_attributes[name] =
+            *store.get(keys::make_extended_attribute_key(entry->inode_id(), name));
       }
       get_tables().extent_map.scan_range(inode, {0, UINT64_MAX}, [&](const FileExtent& extent) {
         add_bytes(extent, image);
@@ -138,7 +143,8 @@ class SnapshotPartitionTest : public testing::Test, public TestPartition {
   uint64_t next_fragment_offset = 0;
 };
 
-class RandomSnapshotTest : public testing::WithParamInterface<uint64_t>, public SnapshotPartitionTest {
+class RandomSnapshotTest : public testing::WithParamInterface<uint64_t>,
+                           public SnapshotPartitionTest {
  protected:
   static constexpr int kNameCount = 12;
 
@@ -147,13 +153,15 @@ class RandomSnapshotTest : public testing::WithParamInterface<uint64_t>, public 
 
   void change_random_file() {
     const std::string name = draw_name();
-    const proto::InodeAttributes file = mutate_inode(
-        make_create(kRootInodeId, name, S_IFREG | 0644,
-                    draw_below(15) == 0 ? proto::EXISTING_FILE_RECREATE : proto::EXISTING_FILE_OPEN));
+    const proto::InodeAttributes file = mutate_inode(make_create(
+        kRootInodeId, name, S_IFREG | 0644,
+        draw_below(15) == 0 ? proto::EXISTING_FILE_RECREATE : proto::EXISTING_FILE_OPEN));
     proto::MutationRequest attribute_change;
     attribute_change.mutable_set_extended_attribute()->set_inode_id(file.inode_id());
-    attribute_change.mutable_set_extended_attribute()->set_name(std::string(1 + draw_below(3), 'a'));
-    if (draw_below(3) > 0) attribute_change.mutable_set_extended_attribute()->set_value(draw_name());
+    attribute_change.mutable_set_extended_attribute()->set_name(
+        std::string(1 + draw_below(3), 'a'));
+    if (draw_below(3) > 0)
+      attribute_change.mutable_set_extended_attribute()->set_value(draw_name());
     const std::array changes{attribute_change, make_remove(kRootInodeId, name),
                              make_rename(kRootInodeId, name, kRootInodeId, draw_name()),
                              make_link(kRootInodeId, draw_name(), file.inode_id()),
@@ -163,7 +171,8 @@ class RandomSnapshotTest : public testing::WithParamInterface<uint64_t>, public 
     } else if (draw_below(10) > 0) {
       write_bytes(file, draw_below(100), 1 + draw_below(draw_below(4) == 0 ? 600 : 30));
     } else {
-      for (size_t offset = 0; offset < ExtentMap::kRemovalLimit + 100; ++offset) write_bytes(file, offset, 1);
+      for (size_t offset = 0; offset < ExtentMap::kRemovalLimit + 100; ++offset)
+        write_bytes(file, offset, 1);
     }
   }
 
@@ -178,9 +187,10 @@ class RandomSnapshotTest : public testing::WithParamInterface<uint64_t>, public 
         },
         [](ReferencePosition) { return true; });
     if (extents_by_inode.empty()) return;
-    auto& [inode_id, extents] = *std::next(extents_by_inode.begin(), draw_below(extents_by_inode.size()));
+    auto& [inode_id, extents] =
+        *std::next(extents_by_inode.begin(), draw_below(extents_by_inode.size()));
     std::ranges::shuffle(extents, engine);
-    std::ranges::stable_sort(extents, {}, &FileExtent::file_offset);
+    std::ranges::sort(extents, {}, &FileExtent::file_offset);
 
     proto::PartitionCommand command;
     proto::SwapExtentsRequest& swap = *command.mutable_swap_extents();
@@ -224,10 +234,12 @@ TEST_P(RandomSnapshotTest, SnapshotsNeverChangeAndTheirDeletionErasesAllRows) {
     if (draw_below(15) > 0) continue;
     expected_trees[take_snapshot()] = read_live_tree(kNameCount);
     for (const auto& [snapshot_id, tree] : expected_trees) {
-      ASSERT_TRUE(read_snapshot_tree(snapshot_id) == tree) << "snapshot_id=" << snapshot_id << " step=" << step;
+      ASSERT_TRUE(read_snapshot_tree(snapshot_id) == tree)
+          << "snapshot_id=" << snapshot_id << " step=" << step;
     }
     while (!expected_trees.empty() && draw_below(10) < expected_trees.size()) {
-      const SnapshotId deleted_id = std::next(expected_trees.begin(), draw_below(expected_trees.size()))->first;
+      const SnapshotId deleted_id =
+          std::next(expected_trees.begin(), draw_below(expected_trees.size()))->first;
       delete_snapshot(deleted_id);
       expected_trees.erase(deleted_id);
       EXPECT_TRUE(is_error(send_query(deleted_id, kRootInodeId), ErrorCode::kFileGone));
@@ -237,7 +249,8 @@ TEST_P(RandomSnapshotTest, SnapshotsNeverChangeAndTheirDeletionErasesAllRows) {
   for (const auto& [snapshot_id, tree] : expected_trees) delete_snapshot(snapshot_id);
   while (get_tables().snapshots.find_deletion_volume()) erase_row_batch();
   restart();
-  for (const char tag : {keys::kPreservedRowTag, keys::kPreservedIndexTag, keys::kSnapshotStateTag}) {
+  for (const char tag :
+       {keys::kPreservedRowTag, keys::kPreservedIndexTag, keys::kSnapshotStateTag}) {
     EXPECT_EQ(store.count_keys(tag), 0) << tag;
   }
   EXPECT_EQ(store.count_keys(keys::kReferenceTag), get_statistics().extent_count());
@@ -283,7 +296,9 @@ TEST_F(SnapshotPartitionTest, SwapMovesThePreservedExtentOfADeletedFile) {
   EXPECT_EQ(get_value(apply<proto::SwapExtentsResponse>(command)).swapped_bytes(), 100);
   proto::QuerySnapshotRequest request;
   request.mutable_extents()->set_length(100);
-  EXPECT_EQ(get_value(send_query(snapshot_id, file.inode_id(), request)).extents(0).fragment_offset(), 640);
+  EXPECT_EQ(
+      get_value(send_query(snapshot_id, file.inode_id(), request)).extents(0).fragment_offset(),
+      640);
   EXPECT_EQ(store.count_keys(keys::kReferenceTag), 1);
 }
 
@@ -301,7 +316,8 @@ TEST(SnapshotScheduleTest, KeepsTheNewestListedAndAllHeldOrManualSnapshots) {
   for (const auto& change : plan_scheduled_changes(list, Duration(5h).count())) {
     changes.push_back((change.has_create_snapshot() ? "create " : "delete ") + change.name());
   }
-  EXPECT_THAT(changes, testing::ElementsAre("delete hourly-19700101T02", "create hourly-19700101T05"));
+  EXPECT_THAT(changes,
+              testing::ElementsAre("delete hourly-19700101T02", "create hourly-19700101T05"));
 }
 
 }  // namespace

@@ -1,0 +1,31 @@
+# Snapshots of volumes
+
+## Problem
+
+Getting back yesterday's file needed a metadata backup of the whole cluster. A volume spans all partitions, so a snapshot needs a
+consistent cut across Raft groups, and no write may wait for the slowest of them.
+
+## The cut
+
+| Option | Verdict |
+|---|---|
+| Pause all proposals, as `admin backup` does | Not built. Every write would wait for the slowest partition |
+| Timestamps | Not built. Safety would depend on clocks |
+| Prepare everywhere, cut in partition 0, and let mutations in between ask partition 0 | Chosen |
+
+The model `tests/model/test_snapshot_cut.py` found no violation in 1,500 runs with failovers, and one without each of its eight rules.
+At first, the check at apply time seemed unnecessary in 5,000 runs. A mutation that arrives before its partition has applied the
+preparation has begun before the instant. The rule matters only for a leader whose applied state lags, which the model then gained.
+
+## Changes from the plan
+
+| Plan | Built | Why |
+|---|---|---|
+| Add the snapshot id to `FileHandle`, directory references and every cache key | A separate method, client type, node table and handler table | No live cache, lease, claim or watch can see a snapshot, and no live call site changed. Reads lack the client's read-ahead |
+| Preserve garbage and retained files with the stamp at their removal | Use the stamp of the change that made them dead | A snapshot just after a large deletion would otherwise retain data that it cannot show |
+| The leader proposes the cut before a mutation | The command carries `cut_id` | It saves the mutation one replication round |
+| Snapshots in `VolumeRecord` | Their own row per volume | `statfs` and the dashboard fetch that record |
+| The repair of `admin recover` compares the catalog | The leader compares it periodically after any rollback | It also covers `admin restore`, and needs no running command |
+| Share a retention record with backups | None | Preserved extents keep their `R` rows, which the backups' retention already reads |
+
+Index rows for a later comparison of two snapshots are stored, including those for a directory whose entry has an older stamp.
