@@ -194,6 +194,16 @@ Result<void> reply_with_value(KernelRequest& request, const std::string& value,
   return {};
 }
 
+Result<void> reply_with_attribute_names(KernelRequest& request,
+                                        const std::vector<std::string>& names, size_t buffer_size) {
+  std::string list;
+  for (const std::string& name : names) {
+    if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
+    list.append(name).push_back('\0');
+  }
+  return reply_with_value(request, list, buffer_size);
+}
+
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {
   return {.mode = mode, .uid = request.get_caller().uid, .gid = request.get_caller().gid};
 }

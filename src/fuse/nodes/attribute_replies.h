@@ -48,6 +48,9 @@ bool take_recent_lookup(const KernelRequest& request, MountNode& node);
 Result<void> check_attribute_namespace(const std::string& name);
 // For getxattr and listxattr. A `buffer_size` of 0 asks for the length.
 Result<void> reply_with_value(KernelRequest& request, const std::string& value, size_t buffer_size);
+// Omits the names that the caller must not see.
+Result<void> reply_with_attribute_names(KernelRequest& request,
+                                        const std::vector<std::string>& names, size_t buffer_size);
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode);
 

@@ -288,12 +288,7 @@ KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_
     result = co_await context.client.list_extended_attributes({node->handle.inode_id, 0});
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, std::move(result));
-  std::string list;
-  for (const std::string& name : names) {
-    if (name.starts_with("trusted.") && request.get_caller().uid != 0) continue;
-    list.append(name).push_back('\0');
-  }
-  co_return reply_with_value(request, list, buffer_size);
+  co_return reply_with_attribute_names(request, names, buffer_size);
 }
 
 KernelRequest::Handler change_flag(KernelRequest& request, fuse_ino_t node_id, FlagAttribute flag,

@@ -116,14 +116,14 @@ Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string 
 Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id, size_t buffer_size) {
   MountContext& context = request.get_context();
   const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
-  std::string names;
+  std::vector<std::string> names;
   if (!node.is_snapshot_list()) {
     QFS_CO_ASSIGN_OR_RETURN(
         const auto attributes,
         co_await SnapshotReader(context.client).read_extended_attributes(node.inode));
-    for (const auto& [name, value] : attributes) names.append(name).push_back('\0');
+    for (const auto& [name, value] : attributes) names.push_back(name);
   }
-  co_return reply_with_value(request, names, buffer_size);
+  co_return reply_with_attribute_names(request, names, buffer_size);
 }
 
 void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {

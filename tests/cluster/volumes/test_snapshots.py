@@ -1,9 +1,11 @@
 """Snapshots through the command line, a mount and the Python module."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
 import os
+import re
 import shutil
 import subprocess
 import uuid
@@ -12,7 +14,7 @@ import pytest
 
 from library_support import quorumfs
 from local_cluster import wait_until
-from mount_support import expect_errno
+from mount_support import expect_errno, run_as_user
 from test_monitoring import fetch_text, list_metrics_addresses
 
 FRAME = os.urandom(5 << 20)
@@ -123,13 +125,40 @@ def test_no_call_in_a_snapshot_changes_a_live_file(shared_cluster, volume):
     ]:
         with expect_errno(errno.EROFS):
             function(*arguments)
+    with expect_errno(errno.ENOENT):
+        os.rmdir(old.parent)
+    with expect_errno(errno.ENOENT):
+        os.rename(old.parent, live / "new")
     with open(old / "frames/1", "rb") as old_file, open(live / "frames/1", "rb") as live_file:
         fcntl.flock(old_file, fcntl.LOCK_EX)
         fcntl.flock(live_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         with mmap.mmap(old_file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
-            assert mapping[:] == FRAME
+            (live / "copy").write_bytes(mapping)
+    assert (live / "copy").read_bytes() == FRAME
+    (live / "copy").unlink()
     assert os.statvfs(old).f_blocks > 0
     assert describe_tree(live) == describe_tree(old) == expected_tree
+
+
+def test_snapshot_grants_no_further_access(shared_cluster, volume):
+    root = shared_cluster.mounts[0] / volume
+    write_shot(root)
+    if os.geteuid() == 0:
+        os.setxattr(root / "notes", "trusted.secret", b"")
+    shared_cluster.run_command("snapshot", "create", volume, "monday")
+
+    def check_access():
+        assert os.listxattr(".snapshots/monday/notes") == ["user.state"]
+        with expect_errno(errno.EACCES):
+            os.open(".snapshots/monday/notes", os.O_RDONLY)
+
+    if os.geteuid() == 0:
+        with contextlib.chdir(root):
+            run_as_user(1000, check_access)
+    config_path = shared_cluster.config_path.with_name(f"{volume}.toml")
+    config_path.write_text(re.sub(".*admin_key_file.*", "", shared_cluster.config_path.read_text()))
+    with pytest.raises(PermissionError, match="unauthenticated"):
+        quorumfs.FileSystem(config_path).delete_snapshot(volume, "monday")
 
 
 def test_snapshot_keeps_rerendered_and_unpublished_files(shared_cluster, volume):

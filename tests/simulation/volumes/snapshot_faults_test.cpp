@@ -186,5 +186,34 @@ TEST_P(SnapshotFaultsTest, SnapshotsAreConsistentAfterAFailoverInEachStep) {
   check_final_state();
 }
 
+class SnapshotOutageTest : public VolumeFixture {
+ protected:
+  // The controller and the two partitions have separate voters.
+  SnapshotOutageTest() : VolumeFixture(/*seed=*/1, {.node_count = 27, .partition_count = 2}) {}
+};
+
+TEST_F(SnapshotOutageTest, UnavailablePartitionFailsTheSnapshotButNoWrite) {
+  const FileHandle file = add_file("/file");
+  std::vector<int> crashed_indexes;
+  for (int index = 0; crashed_indexes.size() <= kVoterCount / 2; ++index) {
+    if (!cluster.find_node(index)->find_group_host()->find_replica(1)) continue;
+    cluster.crash_node(crashed_indexes.emplace_back(index));
+  }
+  std::optional<Result<void>> result;
+  TaskScope creation(client->get_runtime());
+  creation.spawn(
+      detail::store_result(create_snapshot(*client, kRootVolumeId, "monday", 15s), result));
+  while (!result) {
+    EXPECT_TRUE(is_ok(run_task(client->set_attributes(file, {.size = 0}))));
+    simulator.run_for(500ms);
+  }
+  ASSERT_TRUE(is_error(*result, ErrorCode::kDeadlineExceeded));
+  EXPECT_EQ(result->error().message, "no answer from partitions 1");
+  EXPECT_TRUE(is_ok(append_bytes(file)));
+
+  for (const int index : crashed_indexes) get_value(cluster.start_node(index));
+  EXPECT_TRUE(is_ok(run_task(create_snapshot(*client, kRootVolumeId, "tuesday"))));
+}
+
 }  // namespace
 }  // namespace quorumfs
