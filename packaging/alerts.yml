@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: 'The volume {{ $labels.path }} uses at least 90% of its inode limit'
       - alert: QuorumfsSnapshotOverdue
-        expr: max by (volume_id, path) (time() - quorumfs_volume_newest_snapshot_time_seconds > quorumfs_volume_snapshot_interval_seconds)
+        expr: max by (volume_id, path) (time() - quorumfs_volume_newest_snapshot_time_seconds > (quorumfs_volume_snapshot_interval_seconds > 0))
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -29,3 +29,19 @@ preparation has begun before the instant. The rule matters only for a leader who
 | Share a retention record with backups | None | Preserved extents keep their `R` rows, which the backups' retention already reads |
 
 Index rows for a later comparison of two snapshots are stored, including those for a directory whose entry has an older stamp.
+
+## Cost without snapshots
+
+Callgrind counted the instructions of `Partition::apply_command` in `partition_benchmark --files 1000 --log-extents 50000`, in one
+run each: 1,356 million before and 1,375 million after, or 1.014 times. A birth id of 0 is not stored, so rows keep their size.
+The latency of writes during rounds, and the duration of a round with a million files, are not measured.
+
+## Do the tests fail?
+
+| Temporary defect | Failed tests |
+|---|---|
+| No mutation checks the cut | 2 of 4 simulations |
+| Entries use the participant's cut id | 4 of 4 simulations |
+| A participant does not cut before it commits | 1 of 4 simulations |
+| A garbage range forgets its cut id | 6 unit tests |
+| A swap forgets the birth id | 6 unit tests |

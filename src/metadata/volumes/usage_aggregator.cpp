@@ -205,11 +205,9 @@ void UsageAggregator::export_metrics() {
     set_gauge("volume_newest_snapshot_time_seconds",
               "Unix time of the volume's newest snapshot, or 0",
               status.newest_snapshot_time_ns() / 1'000'000'000);
-    if (status.snapshot_interval_seconds() > 0) {
-      set_gauge("volume_snapshot_interval_seconds",
-                "Interval of the volume's most frequent schedule",
-                status.snapshot_interval_seconds());
-    }
+    set_gauge("volume_snapshot_interval_seconds",
+              "Interval of the volume's most frequent schedule, or 0",
+              status.snapshot_interval_seconds());
     const proto::QuotaLimits& limits = status.record().limits();
     if (limits.has_byte_count()) {
       set_gauge("volume_limit_bytes", "The volume's byte limit", limits.byte_count());

@@ -41,6 +41,7 @@ class SnapshotFaultsTest : public testing::WithParamInterface<uint64_t>, public 
   // Each write begins after the acknowledgement of one in the preceding partition.
   Task<void> append_in_turn(std::string name) {
     std::vector<FileHandle> files;
+    files.reserve(kPartitionCount);
     for (const InodeId directory_id : directory_ids) {
       files.push_back(
           get_value(co_await worker->create_file(directory_id, name, CreateMode::kExclusive))
