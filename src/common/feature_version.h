@@ -25,6 +25,7 @@ struct Feature {
 };
 
 inline constexpr Feature kRackMaintenanceFeature{"the maintenance of a rack", 2};
+inline constexpr Feature kPartitionAdditionFeature{"the addition of partitions", 2};
 
 inline constexpr Feature kBatchRemovalFeature{"the removal of entries in batches", 2};
 inline constexpr Feature kVolumesFeature{"volumes", 2};
