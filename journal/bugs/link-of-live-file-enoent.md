@@ -35,3 +35,19 @@ The kernel is made to discard those replies. `fuse_do_getattr` fills `stat` from
 
 **The same gap elsewhere.** A refresh waits in the same way for the caller of a SETATTR, LINK or CREATE. It now also requires a state other than `R`, or another voluntary context switch.
 That fix is by reading: no test can delay a wakeup, and a second run of the pipe experiment showed none in 30,000 trials.
+
+## The root directory
+
+**Gap.** The first lookup of a refresh's hidden directory needs the root's lock, which a removal in the root holds. The removal therefore went ahead after 50 ms, also if the refresh was only slow.
+`test_link_succeeds_after_the_first_removal_in_the_root` showed a count of 0 in its first run, for `unlink` and for `rename`.
+
+**Fix.** The hidden directories have one parent, and the mount knows whether the kernel has cached it. If so, the call waits for the refresh as in any other directory.
+Otherwise it gets `ESTALE` before any change. `do_unlinkat` releases the lock and resolves the path again, and the refresh runs during the permission check of the root.
+
+**Cost.** The kernel repeats a call only once. If the same call has already met a moved directory, the program gets `ESTALE`, and nothing is changed.
+
+| Rejected | Reason |
+|---|---|
+| Holding a descriptor of the hidden directory | It keeps the mount busy, or its connection alive |
+| A refresh through the removed name's own dentry | A rename out of the root needs the target's whole path, and another lookup can drop that dentry |
+| An alias for the removed name | inotify would omit `IN_ATTRIB` |

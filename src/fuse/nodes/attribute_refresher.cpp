@@ -14,8 +14,9 @@ namespace {
 constexpr const char* kCreatedName = "created";
 constexpr const char* kVerifiedName = "verified";
 constexpr const char* kFlushedName = "flushed";
+constexpr FileHandle kParentDirectoryHandle{.inode_id = 0, .generation = UINT32_MAX};
 constexpr double kDirectoryCacheSeconds = 1e6;
-// The first lookup of a directory needs the root's lock, which the waiting caller may hold.
+// The first lookup needs the root's lock, which the waiting caller may hold.
 constexpr Duration kAccessTimeout = 2s;
 constexpr Duration kRefreshTimeout = 10s;
 // The holder of the lock may be a later caller, whose permission check waits for the result.
@@ -30,6 +31,11 @@ constexpr Duration kMaxBarrierDuration = 50ms;
 // A notification that has raised the size can still be blocked by the lock of a page.
 constexpr Duration kPageLockTimeout = 20ms;
 
+// The common parent keeps later calls from needing the root's lock.
+std::string format_directory_path(const std::string& name_prefix, size_t index) {
+  return fmt::format("{0}/{0}{1}", name_prefix, index);
+}
+
 bool is_same_time(statx_timestamp stored, timespec sent) {
   return stored.tv_sec == sent.tv_sec && stored.tv_nsec == sent.tv_nsec;
 }
@@ -41,10 +47,10 @@ bool has_sent_values(const struct statx& stored, const struct stat& sent) {
          is_same_time(stored.stx_mtime, sent.st_mtim);
 }
 
-Result<void> store_and_read_attributes(const Descriptor& root, const std::string& directory_name,
+Result<void> store_and_read_attributes(const Descriptor& root, const std::string& directory_path,
                                        struct statx& status) {
   const Descriptor directory(
-      openat(root.get_number(), directory_name.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+      openat(root.get_number(), directory_path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (directory.get_number() < 0) return make_system_error(errno, "open the refresh directory");
   // It fails on a read-only mount. That has no writes, so the reply to the lookup below suffices.
   mknodat(directory.get_number(), kCreatedName, S_IFREG, 0);
@@ -139,7 +145,7 @@ Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
   const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
   std::ignore = co_await accessor_.run_call(
       node->node_id, [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
-        call(root, fmt::format("{}{}/{}", prefix, index, kFlushedName));
+        call(root, fmt::format("{}/{}", format_directory_path(prefix, index), kFlushedName));
         return Result<void>{};
       });
   flushed_nodes_.erase(position);
@@ -230,6 +236,10 @@ Task<void> AttributeRefresher::wait_for_refresh(const MountNode& node) {
   }
 }
 
+bool AttributeRefresher::needs_root_lock() const {
+  return context_.nodes.find_node(kParentDirectoryHandle) == nullptr;
+}
+
 void AttributeRefresher::stop_refreshes() {
   is_stopped_ = true;
   for (const auto& [node_id, refresh] : refreshes_) refresh->progressed.notify_all();
@@ -305,7 +315,7 @@ Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {
   Result<void> result = co_await accessor_.run_call(
       refresh.node->node_id,
       [status, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
-        return store_and_read_attributes(root, prefix + std::to_string(index), *status);
+        return store_and_read_attributes(root, format_directory_path(prefix, index), *status);
       });
   refresh.sent_size.reset();
   refresh.progressed.notify_all();
@@ -335,7 +345,9 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
     const struct stat status = to_stat(node.kernel_attributes.get_latest());
     fuse_reply_attr(request, &status, node.handle.inode_id == 0 ? kDirectoryCacheSeconds : 0);
   } else if (name.starts_with(directory_name_prefix_)) {
-    reply_with_directory(request, access->index);
+    reply_with_directory(request, name == directory_name_prefix_
+                                      ? kParentDirectoryHandle
+                                      : FileHandle{.inode_id = 0, .generation = access->index});
   } else if (Refresh& refresh = *refreshes_.at(access->node_id);
              refresh.node->lookup_count > 0 && (opcode == FUSE_MKNOD || name == kVerifiedName)) {
     reply_with_file(request, refresh);
@@ -347,8 +359,8 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
 
 // mknod(2) locks its directory, so each concurrent call has its own. No inode has the id 0, so the
 // cluster refuses the requests of any other thread on it.
-void AttributeRefresher::reply_with_directory(fuse_req_t request, size_t index) {
-  const FileAttributes attributes{.handle = {.inode_id = 0, .generation = index},
+void AttributeRefresher::reply_with_directory(fuse_req_t request, FileHandle handle) {
+  const FileAttributes attributes{.handle = handle,
                                   .mode = S_IFDIR | S_IWUSR | S_IXUSR,
                                   .uid = fuse_req_ctx(request)->uid,
                                   .gid = fuse_req_ctx(request)->gid,

@@ -33,6 +33,8 @@ class AttributeRefresher {
   // The same, and the kernel writes the file's dirty pages and drops all of its pages.
   // With `may_open_file`, an open and close of the file writes them in large requests.
   Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node, bool may_open_file);
+  // Returns whether the next refresh has to wait for an exclusive holder of the root's lock.
+  bool needs_root_lock() const;
   // Raises the kernel's size to the recorded one. Unlike a refresh, it waits for no other request.
   Task<void> raise_size(MountNode& node);
 
@@ -104,7 +106,7 @@ class AttributeRefresher {
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<Result<void>> attempt_refresh(Refresh& refresh);
-  void reply_with_directory(fuse_req_t request, size_t index);
+  void reply_with_directory(fuse_req_t request, FileHandle handle);
   void reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id, uint32_t opcode);
   void reply_with_file(fuse_req_t request, Refresh& refresh);
 

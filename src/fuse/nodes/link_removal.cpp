@@ -7,21 +7,44 @@ namespace {
 
 // For a call of the mount that may need a kernel lock which the waiting caller holds.
 constexpr Duration kKernelLockTimeout = 50ms;
+// How long the kernel may take to repeat a call.
+constexpr Duration kRepetitionTimeout = 10s;
 
-// Stores the recorded link count in the kernel's inode.
-Task<void> store_link_count(MountContext& context, std::shared_ptr<MountNode> node,
-                            bool is_root_locked) {
+// Stores the recorded link count in the kernel's inode. Returns false if the mount is unreachable.
+Task<bool> refresh_link_count(MountContext& context, std::shared_ptr<MountNode> node) {
   KernelAttributes& attributes = node->kernel_attributes;
   const uint32_t link_count = attributes.get_latest().link_count;
   const uint64_t change_count = attributes.get_change_count();
-  if (attributes.is_confirmed(change_count)) co_return;
-  Task<Result<void>> refresh = context.attribute_refresher.refresh_attributes(node);
-  if (is_root_locked) {
-    co_await run_with_deadline(std::move(refresh), context.get_time() + kKernelLockTimeout);
-  } else {
-    std::ignore = co_await refresh;
+  if (attributes.is_confirmed(change_count)) co_return true;
+  std::ignore = co_await context.attribute_refresher.refresh_attributes(node);
+  if (!attributes.is_confirmed(change_count)) co_return false;
+  attributes.confirm_link_count(link_count);
+  co_return true;
+}
+
+void remove_expired_repetitions(MountContext& context) {
+  absl::erase_if(context.repeated_root_calls, [&](const auto& entry) {
+    return entry.second.time + kRepetitionTimeout < context.get_time();
+  });
+}
+
+// Errors: kFileGone if the caller must first release the lock of the root directory.
+Task<Result<void>> store_link_count(KernelRequest& request, std::shared_ptr<MountNode> node,
+                                    bool may_hold_root_lock) {
+  MountContext& context = request.get_context();
+  const KernelAttributes& attributes = node->kernel_attributes;
+  if (attributes.is_confirmed(attributes.get_change_count())) co_return {};
+  remove_expired_repetitions(context);
+  const auto call = context.repeated_root_calls.find(request.get_caller().pid);
+  const bool may_repeat =
+      may_hold_root_lock && (call == context.repeated_root_calls.end() || call->second.node);
+  if (!may_repeat || !context.attribute_refresher.needs_root_lock()) {
+    const bool is_stored = co_await refresh_link_count(context, node);
+    if (is_stored || !may_repeat) co_return {};
   }
-  if (attributes.is_confirmed(change_count)) attributes.confirm_link_count(link_count);
+  context.repeated_root_calls[request.get_caller().pid] = {node, context.get_time()};
+  context.session.discard_earlier_attribute_replies(FUSE_ROOT_ID);
+  co_return make_error(ErrorCode::kFileGone, "a refresh needs the lock of the root directory");
 }
 
 Task<std::shared_ptr<MountNode>> find_removed_node(KernelRequest& request, fuse_ino_t parent,
@@ -51,8 +74,8 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
     removal->has_other_link = attributes.get_latest().link_count > 1;
     if (removal->has_other_link) {
       if (attributes.get_min_link_count() <= 1) attributes.record_change();
-      co_await store_link_count(context, node,
-                                parent == FUSE_ROOT_ID || source_parent == FUSE_ROOT_ID);
+      QFS_CO_RETURN_IF_ERROR(co_await store_link_count(
+          request, node, parent == FUSE_ROOT_ID || source_parent == FUSE_ROOT_ID));
     }
     attributes.record_link_removal();
     node->dentry.link_removal = removal;
@@ -70,15 +93,28 @@ Task<void> wait_for_link_removal(MountContext& context, std::shared_ptr<MountNod
   }
 }
 
-Task<void> restore_link_count(MountContext& context, std::shared_ptr<MountNode> node,
-                              EntryKey entry) {
+Task<Result<void>> restore_link_count(KernelRequest& request, std::shared_ptr<MountNode> node,
+                                      EntryKey entry) {
   const std::shared_ptr<DentryState::LinkRemoval> removal = node->dentry.link_removal;
   if (!removal || node->kernel_attributes.get_min_link_count() > 0 || entry == removal->entry) {
-    co_return;
+    co_return {};
   }
   removal->has_other_link = true;
   node->kernel_attributes.record_change();
-  co_await store_link_count(context, node, entry.parent_id == FUSE_ROOT_ID);
+  co_return co_await store_link_count(request, node, entry.parent_id == FUSE_ROOT_ID);
+}
+
+Task<bool> prepare_repeated_root_call(KernelRequest& request) {
+  MountContext& context = request.get_context();
+  auto& calls = context.repeated_root_calls;
+  const pid_t thread_id = request.get_caller().pid;
+  if (const auto call = calls.find(thread_id); call != calls.end() && call->second.node) {
+    const std::shared_ptr<MountNode> node = std::exchange(call->second.node, nullptr);
+    if (co_await refresh_link_count(context, node)) calls.erase(thread_id);
+  }
+  remove_expired_repetitions(context);
+  co_return std::ranges::any_of(calls,
+                                [](const auto& entry) { return entry.second.node != nullptr; });
 }
 
 bool has_pending_link_removal(const MountNode& node) {

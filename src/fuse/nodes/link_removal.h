@@ -18,8 +18,12 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
 Task<void> wait_for_link_removal(MountContext& context, std::shared_ptr<MountNode> node);
 // For a lookup that has found `node` at `entry`, although this mount may have removed what the
 // kernel took for its last link.
-Task<void> restore_link_count(MountContext& context, std::shared_ptr<MountNode> node,
-                              EntryKey entry);
+Task<Result<void>> restore_link_count(KernelRequest& request, std::shared_ptr<MountNode> node,
+                                      EntryKey entry);
+// remove_link() and restore_link_count() fail with kFileGone if their refresh needs the root's
+// lock. The kernel then releases that lock and repeats the call, starting with a GETATTR of the
+// root. Call this for each such GETATTR. Returns whether another thread has yet to send its own.
+Task<bool> prepare_repeated_root_call(KernelRequest& request);
 
 // Returns whether the kernel may still decrement its link count of `node`.
 bool has_pending_link_removal(const MountNode& node);

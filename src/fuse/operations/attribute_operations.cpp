@@ -100,6 +100,8 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   if (node_id != node->node_id && S_ISFIFO(node->mode)) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
+  bool awaits_repeated_call = false;
+  if (node_id == FUSE_ROOT_ID) awaits_repeated_call = co_await prepare_repeated_root_call(request);
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await fetch_attributes(request, *node));
   co_await wait_for_link_removal(context, node);
   if (attributes.is_regular_file()) {
@@ -112,7 +114,8 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
     if (!node->dentry.has_parent(attributes.parent_id)) attributes.lease_expiry = {};
   }
   // stat(2) also returns a reply that the kernel does not store.
-  if (has_pending_link_removal(*node)) context.session.discard_earlier_attribute_replies(node_id);
+  if (awaits_repeated_call || has_pending_link_removal(*node))
+    context.session.discard_earlier_attribute_replies(node_id);
   co_return reply_with_attributes(request, attributes);
 }
 

@@ -119,7 +119,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
   if (node && node->dentry.link_removal) {
-    co_await restore_link_count(context, node, {parent, name});
+    QFS_CO_RETURN_IF_ERROR(co_await restore_link_count(request, node, {parent, name}));
     co_await wait_for_link_removal(context, node);
   }
   QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,

@@ -22,6 +22,7 @@ from mount_support import (
 from mount_variants import mount_directory, repeat_in_background, repeat_with_scheduling_delays
 
 AT_EMPTY_PATH, AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x2000, 0x4000, 4
+LIBC = ctypes.CDLL(None)
 
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -205,26 +206,50 @@ def test_link_succeeds_beside_the_removal_of_a_link_of_another_mount(shared_dire
             os.unlink(directory / "remote" / "link")
 
 
-def test_link_count_is_decremented_once_for_a_cached_entry(shared_cluster, shared_directories):
-    def read_link_count(flags):
-        status = ctypes.create_string_buffer(256)
-        assert libc.statx(descriptor, b"", AT_EMPTY_PATH | flags, STATX_NLINK, status) == 0
-        return int.from_bytes(status[16:20], sys.byteorder)
+def read_link_count(descriptor, flags):
+    status = ctypes.create_string_buffer(256)
+    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | flags, STATX_NLINK, status) == 0
+    return int.from_bytes(status[16:20], sys.byteorder)
 
+
+@pytest.mark.parametrize("removal", ["unlink", "rename"])
+def test_link_succeeds_after_the_first_removal_in_the_root(
+    shared_cluster, shared_directories, remote, removal
+):
+    remote_directory = shared_directories[1]
+    root_entry = f"../{remote_directory.name}-entry"
+    removed_name = root_entry if removal == "unlink" else "removed"
+    if removal == "rename":
+        (remote_directory / root_entry).touch()
+    # The first refresh of a mount needs the root's lock, which the removal holds.
+    # The kernel discards the reply of a lookup that overlaps a write.
+    with mount_directory(shared_cluster, shared_directories[0], "writeback") as directory, \
+            open_descriptor(directory / "file", os.O_WRONLY) as descriptor, \
+            repeat_in_background(lambda: os.pwrite(descriptor, b"x", 0), 4):
+        os.link(remote_directory / "file", remote_directory / removed_name)
+        if removal == "unlink":
+            os.unlink(directory / removed_name)
+        else:
+            os.rename(directory / root_entry, directory / removed_name)
+        assert read_link_count(descriptor, AT_STATX_DONT_SYNC) > 0
+        os.link(directory / "file", directory / "link")
+    assert os.fstat(remote).st_nlink == 2
+
+
+def test_link_count_is_decremented_once_for_a_cached_entry(shared_cluster, shared_directories):
     def link_and_unlink():
         for name in ("first", "second"):
             os.link(directory / "file", directory / name)
         for name in ("second", "first"):
             os.unlink(directory / name)
         # With a count of 0 in the kernel's inode, link() gives ENOENT.
-        assert read_link_count(AT_STATX_DONT_SYNC) > 0
+        assert read_link_count(descriptor, AT_STATX_DONT_SYNC) > 0
 
-    libc = ctypes.CDLL(None)
     (shared_directories[0] / "file").touch()
     options = "attribute_timeout_ms=1000"
     with mount_directory(shared_cluster, shared_directories[0], options) as directory, \
             open_descriptor(directory / "file", os.O_PATH) as descriptor, \
-            repeat_in_background(lambda: read_link_count(AT_STATX_FORCE_SYNC)), \
+            repeat_in_background(lambda: read_link_count(descriptor, AT_STATX_FORCE_SYNC)), \
             repeat_with_scheduling_delays(link_and_unlink):
         time.sleep(3)
 
@@ -260,14 +285,14 @@ def test_mount_exits_during_refreshes(shared_cluster, shared_directories, remote
 
 @requires_root
 def test_directory_of_refreshes_is_unusable_by_other_processes(shared_directories, remote):
-    path, libc = shared_directories[0] / "file", ctypes.CDLL(None)
+    path = shared_directories[0] / "file"
     handle = ctypes.create_string_buffer((128).to_bytes(4, "little"), 136)
-    assert libc.name_to_handle_at(-1, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    assert LIBC.name_to_handle_at(-1, bytes(path), handle, ctypes.byref(ctypes.c_int()), 0) == 0
     os.write(remote, b"y")
     path.stat()
     # The kernel opens a handle through the inode's newest dentry, which reveals the name.
     with open_descriptor(path.parent, os.O_RDONLY) as mount_descriptor:
-        descriptor = libc.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
+        descriptor = LIBC.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
     if descriptor < 0:
         pytest.skip("open_by_handle_at needs CAP_DAC_READ_SEARCH")
     hidden_path = os.readlink(f"/proc/self/fd/{descriptor}")
