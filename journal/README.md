@@ -90,6 +90,7 @@ Measurements and prototypes, including those that failed.
 - [First runs of `bench cleanup` and `bench backfill`](experiments/cleanup-and-backfill-runs.md)
 - [The cost of a client](experiments/client-count.md)
 - [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
+- [Processor time per write](experiments/cpu-per-write.md)
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)

@@ -1,6 +1,5 @@
 #include "rpc/datagram_cipher.h"
 
-#include <nettle/memops.h>
 #include <openssl/rand.h>
 
 #include <cstring>
@@ -11,29 +10,22 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kTrafficKeyLabel = "quorumfs-datagram-key-v1";
-constexpr size_t kTagBytes = 16;
 // Exceeds the number of clients. A context takes about 4 KiB.
 constexpr size_t kMaxCachedContextCount = 16384;
-
-const uint8_t* get_bytes(std::string_view text) {
-  return reinterpret_cast<const uint8_t*>(text.data());
-}
 
 }  // namespace
 
 DatagramCipher::DatagramCipher(const ClusterKey& key, uint32_t datagrams_per_key)
     : client_key_(key.access == Access::kNode ? derive_client_key(key) : key),
       datagrams_per_key_(datagrams_per_key) {
-  static_assert(sizeof(Header) + kTagBytes == kOverheadBytes);
+  static_assert(sizeof(Header) + AesGcm::kTagBytes == kOverheadBytes);
 }
 
 DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id) const {
   check_heap_headroom();
   const Secret traffic_key = derive_secret(
       client_key_.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
-  auto context = std::make_unique_for_overwrite<gcm_aes256_ctx>();
-  gcm_aes256_set_key(context.get(), traffic_key.data());
-  return context;
+  return std::make_unique<AesGcm>(traffic_key);
 }
 
 void DatagramCipher::replace_encryption_keys() {
@@ -41,7 +33,7 @@ void DatagramCipher::replace_encryption_keys() {
   check_heap_headroom();
   std::array<uint8_t, size_t{2} * AES256_KEY_SIZE> nonce_keys{};
   QFS_CHECK(RAND_priv_bytes(nonce_keys.data(), nonce_keys.size()) == 1);
-  gcm_aes256_set_key(&nonce_hash_context_, nonce_keys.data());
+  nonce_hash_context_ = std::make_unique<AesGcm>(std::span(nonce_keys).first<AES256_KEY_SIZE>());
   aes256_set_encrypt_key(&nonce_cipher_context_, nonce_keys.data() + AES256_KEY_SIZE);
   QFS_CHECK(RAND_bytes(key_id_.data(), key_id_.size()) == 1);
   sequence_ = 0;
@@ -55,9 +47,7 @@ DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
   std::memcpy(nonce.data(), &sequence_, sizeof sequence_);
   ++sequence_;
   std::array<uint8_t, AES_BLOCK_SIZE> hash{};
-  gcm_aes256_set_iv(&nonce_hash_context_, nonce.size(), nonce.data());
-  gcm_aes256_update(&nonce_hash_context_, plaintext.size(), get_bytes(plaintext));
-  gcm_aes256_digest(&nonce_hash_context_, hash.size(), hash.data());
+  nonce_hash_context_->encrypt_message(nonce, plaintext, {}, reinterpret_cast<char*>(hash.data()));
   aes256_encrypt(&nonce_cipher_context_, hash.size(), hash.data(), hash.data());
   std::memcpy(nonce.data(), hash.data(), nonce.size());
   return nonce;
@@ -66,13 +56,11 @@ DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
 std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext) {
   QFS_CHECK(plaintext.size() + kOverheadBytes <= ciphertext_.size());
   if (!encryption_context_ || sequence_ == datagrams_per_key_) replace_encryption_keys();
-  gcm_aes256_ctx* context = encryption_context_.get();
+  AesGcm* context = encryption_context_.get();
   const Header header{.key_id = key_id_, .nonce = derive_nonce(plaintext)};
   std::memcpy(ciphertext_.get_mutable_data(), &header, sizeof header);
-  auto* body = reinterpret_cast<uint8_t*>(ciphertext_.get_mutable_data()) + sizeof header;
-  gcm_aes256_set_iv(context, header.nonce.size(), header.nonce.data());
-  gcm_aes256_encrypt(context, plaintext.size(), body, get_bytes(plaintext));
-  gcm_aes256_digest(context, kTagBytes, body + plaintext.size());
+  context->encrypt_message(header.nonce, {}, plaintext,
+                           ciphertext_.get_mutable_data() + sizeof header);
   return {ciphertext_.data(), plaintext.size() + kOverheadBytes};
 }
 
@@ -81,25 +69,22 @@ std::optional<std::string_view> DatagramCipher::decrypt_datagram(std::string_vie
   Header header;
   std::memcpy(&header, datagram.data(), sizeof header);
   if (header.magic != Header().magic) return std::nullopt;
-  const std::string_view body = datagram.substr(sizeof header, datagram.size() - kOverheadBytes);
+  const std::string_view body = datagram.substr(sizeof header);
 
   const auto cached = decryption_contexts_.find(header.key_id);
   Context new_context;
   if (cached == decryption_contexts_.end()) new_context = create_context(header.key_id);
-  gcm_aes256_ctx* context = new_context ? new_context.get() : cached->second.get();
-  std::array<uint8_t, kTagBytes> tag{};
-  gcm_aes256_set_iv(context, header.nonce.size(), header.nonce.data());
-  gcm_aes256_decrypt(context, body.size(),
-                     reinterpret_cast<uint8_t*>(plaintext_.get_mutable_data()), get_bytes(body));
-  gcm_aes256_digest(context, tag.size(), tag.data());
-  if (memeql_sec(tag.data(), get_bytes(body) + body.size(), tag.size()) == 0) return std::nullopt;
+  AesGcm* context = new_context ? new_context.get() : cached->second.get();
+  if (!context->decrypt_message(header.nonce, {}, body, plaintext_.get_mutable_data())) {
+    return std::nullopt;
+  }
 
   // Only authentic datagrams change the cache.
   if (new_context) {
     if (decryption_contexts_.size() == kMaxCachedContextCount) decryption_contexts_.clear();
     decryption_contexts_.emplace(header.key_id, std::move(new_context));
   }
-  return std::string_view(plaintext_.data(), body.size());
+  return std::string_view(plaintext_.data(), datagram.size() - kOverheadBytes);
 }
 
 }  // namespace quorumfs

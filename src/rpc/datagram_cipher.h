@@ -1,13 +1,14 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <nettle/gcm.h>
+#include <nettle/aes.h>
 
 #include <array>
 #include <memory>
 #include <optional>
 #include <string_view>
 
+#include "rpc/aes_gcm.h"
 #include "rpc/secure_network.h"
 
 namespace quorumfs {
@@ -17,8 +18,6 @@ namespace quorumfs {
 // with a nonce that is a keyed hash of a counter and the plaintext. Copies of one process's memory,
 // such as cloned virtual machines, therefore repeat a nonce only in an identical datagram. It does
 // not detect replays. Not thread-safe.
-//
-// It uses Nettle, because the parameter lookups of OpenSSL cost more than a short message itself.
 class DatagramCipher {
  public:
   // The header and the tag.
@@ -36,8 +35,8 @@ class DatagramCipher {
 
  private:
   using KeyId = std::array<unsigned char, 8>;
-  using Nonce = std::array<unsigned char, 12>;
-  using Context = std::unique_ptr<gcm_aes256_ctx>;
+  using Nonce = AesGcm::Nonce;
+  using Context = std::unique_ptr<AesGcm>;
 
   // Needs no additional authenticated data: `magic` is constant, and the other members select the
   // key and the nonce.
@@ -57,7 +56,7 @@ class DatagramCipher {
   // Counts the datagrams of `key_id_`.
   uint32_t sequence_ = 0;
   // Their keys are known only to this instance.
-  gcm_aes256_ctx nonce_hash_context_{};
+  Context nonce_hash_context_;
   aes256_ctx nonce_cipher_context_{};
   Context encryption_context_;
   absl::flat_hash_map<KeyId, Context> decryption_contexts_;

@@ -11,9 +11,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-// Header, content type and AES-GCM tag.
-constexpr size_t kRecordOverheadBytes = 22;
 constexpr std::string_view kNodeIdentity = "node";
 constexpr std::string_view kClientIdentity = "client";
 
@@ -32,7 +29,7 @@ std::string take_openssl_error() {
 }  // namespace
 
 struct TlsCallbacks {
-  static TlsStream& get_stream(SSL* session) {
+  static TlsStream& get_stream(const SSL* session) {
     return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
   }
 
@@ -49,11 +46,26 @@ struct TlsCallbacks {
   }
 
   static int write_output(BIO* bio, const char* bytes, int size) {
-    TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-    stream.reserve_output(size);
-    std::memcpy(stream.output_.get_mutable_data() + stream.output_size_, bytes, size);
-    stream.output_size_ += size;
+    static_cast<TlsStream*>(BIO_get_data(bio))->handshake_output_.append(bytes, size);
     return size;
+  }
+
+  // OpenSSL reports the traffic secrets only as lines of a key log: label, client random and
+  // secret.
+  static void take_traffic_secret(const SSL* session, const char* line) {
+    const bool is_from_client = std::string_view(line).starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+    if (!is_from_client && !std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ")) return;
+    Secret secret{};
+    size_t length = 0;
+    OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), &length, std::strrchr(line, ' ') + 1, '\0');
+    QFS_CHECK(length == secret.size());
+    TlsStream& stream = get_stream(session);
+    if (is_from_client == (SSL_is_server(session) == 1)) {
+      stream.decoder_ = std::make_unique<TlsRecordDecoder>(secret);
+    } else {
+      stream.encoder_ =
+          std::make_unique<TlsRecordEncoder>(secret, stream.settings_.max_records_per_key);
+    }
   }
 
   static unsigned offer_key(SSL* session, const char*, char* identity, unsigned,
@@ -102,6 +114,7 @@ struct TlsCallbacks {
       SSL_CTX_set_num_tickets(new_context, 0);
       SSL_CTX_set_session_cache_mode(new_context, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_mode(new_context, SSL_MODE_RELEASE_BUFFERS);
+      SSL_CTX_set_keylog_callback(new_context, take_traffic_secret);
       SSL_CTX_set_psk_client_callback(new_context, offer_key);
       SSL_CTX_set_psk_server_callback(new_context, find_key);
       SSL_CTX_set_alpn_select_cb(new_context, select_protocol, nullptr);
@@ -153,7 +166,7 @@ Task<Result<void>> TlsStream::complete_handshake(Deadline deadline) {
   if (!co_await handshake_ended_.wait(deadline)) {
     co_return make_error(ErrorCode::kUnauthenticated, "TLS handshake timed out");
   }
-  if (session_ && !SSL_is_init_finished(session_.get())) co_return Failure(*close_error_);
+  if (session_) co_return Failure(*close_error_);
   handshake_duration_ = runtime_->get_time() - start_time;
   co_return Result<void>();
 }
@@ -162,7 +175,9 @@ void TlsStream::advance_handshake() {
   check_heap_headroom();
   ERR_clear_error();
   const int result = SSL_do_handshake(session_.get());
-  flush_output();
+  if (!handshake_output_.empty()) {
+    transport_->send(std::array{Buffer::copy_from(std::exchange(handshake_output_, {}))});
+  }
   if (result != 1) {
     if (SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return;
     return handle_close(
@@ -170,13 +185,16 @@ void TlsStream::advance_handshake() {
          fmt::format("TLS handshake failed ({}); key_file must be a key of this cluster",
                      take_openssl_error())});
   }
+  QFS_CHECK(encoder_ && decoder_);
   const unsigned char* protocol = nullptr;
   unsigned protocol_length = 0;
   SSL_get0_alpn_selected(session_.get(), &protocol, &protocol_length);
   if (std::string_view(reinterpret_cast<const char*>(protocol), protocol_length) ==
       kClearProtocol) {
-    session_.reset();
+    encoder_.reset();
+    decoder_.reset();
   }
+  session_.reset();
   handshake_ended_.set();
 }
 
@@ -186,6 +204,7 @@ void TlsStream::attach_to_loop(EventLoop& loop) {
 }
 
 void TlsStream::start_receiving(Stream::Receiver& receiver) {
+  QFS_CHECK(!session_);
   receiver_ = &receiver;
   runtime_->schedule(backlog_delivery_);
 }
@@ -222,67 +241,18 @@ void TlsStream::deliver_backlog() {
 }
 
 void TlsStream::deliver_input() {
-  if (!session_) return receiver_->handle_bytes(input_);
-  std::array<char, kRecordBytes> plain_text;
-  // SSL_get_error() would report an error that other code has left in this thread's queue.
-  ERR_clear_error();
-  while (!input_.empty()) {
-    const int size = SSL_read(session_.get(), plain_text.data(), plain_text.size());
-    if (size > 0) {
-      receiver_->handle_bytes({plain_text.data(), static_cast<size_t>(size)});
-    } else if (SSL_get_error(session_.get(), size) != SSL_ERROR_WANT_READ) {
-      return handle_close({ErrorCode::kProtocolError, "TLS record: " + take_openssl_error()});
-    }
-  }
+  if (!decoder_) return receiver_->handle_bytes(input_);
+  const Result<void> result = decoder_->decode_records(
+      input_, [this](std::string_view content) { receiver_->handle_bytes(content); });
+  if (!result) handle_close(result.error());
 }
 
 void TlsStream::send(std::span<const Buffer> buffers) {
-  if (!session_) return transport_->send(buffers);
-  size_t total_size = 0;
-  for (const Buffer& buffer : buffers) total_size += buffer.size();
-  reserve_output(total_size + (total_size / kRecordBytes + 1) * kRecordOverheadBytes);
-
-  // Small buffers share records. Whole records within a large buffer are encrypted in place.
-  std::array<char, kRecordBytes> record;
-  size_t record_size = 0;
-  for (const Buffer& buffer : buffers) {
-    for (std::string_view bytes = buffer.get_view(); !bytes.empty();) {
-      size_t size = bytes.size() / kRecordBytes * kRecordBytes;
-      if (record_size == 0 && size > 0) {
-        encrypt_bytes(bytes.substr(0, size));
-      } else {
-        size = bytes.copy(record.data() + record_size, kRecordBytes - record_size);
-        record_size += size;
-      }
-      bytes.remove_prefix(size);
-      if (record_size == kRecordBytes)
-        encrypt_bytes({record.data(), std::exchange(record_size, 0)});
-    }
-  }
-  if (record_size > 0) encrypt_bytes({record.data(), record_size});
-  flush_output();
-}
-
-void TlsStream::encrypt_bytes(std::string_view bytes) {
+  QFS_CHECK(!session_);
+  if (!encoder_) return transport_->send(buffers);
   if (close_error_) return;
-  const bool is_key_exhausted = record_count_ >= settings_.max_records_per_key;
-  if (is_key_exhausted) record_count_ = 0;
-  record_count_ += (bytes.size() + kRecordBytes - 1) / kRecordBytes;
-  if ((is_key_exhausted && SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) ||
-      SSL_write(session_.get(), bytes.data(), static_cast<int>(bytes.size())) <= 0) {
-    handle_close({ErrorCode::kProtocolError, "TLS record: " + take_openssl_error()});
-  }
-}
-
-void TlsStream::reserve_output(size_t size) {
-  if (output_.size() - output_size_ >= size) return;
-  flush_output();
-  output_ = Buffer::allocate(size);
-}
-
-void TlsStream::flush_output() {
-  const Buffer bytes = std::exchange(output_, {}).get_slice(0, std::exchange(output_size_, 0));
-  if (!bytes.empty()) transport_->send({&bytes, 1});
+  const Buffer records = encoder_->encode_records(buffers);
+  if (!records.empty()) transport_->send({&records, 1});
 }
 
 }  // namespace quorumfs

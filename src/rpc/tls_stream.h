@@ -8,6 +8,7 @@
 #include "io/network/network.h"
 #include "io/runtime/sync.h"
 #include "rpc/secure_network.h"
+#include "rpc/tls_record.h"
 
 namespace quorumfs {
 
@@ -56,23 +57,21 @@ class TlsStream final : public Stream, private Stream::Receiver {
   void advance_handshake();
   void deliver_input();
   void deliver_backlog();
-  void encrypt_bytes(std::string_view bytes);
-  void reserve_output(size_t size);
-  void flush_output();
 
   Runtime* runtime_;
   TlsSettings settings_;
   Access peer_access_ = Access::kNone;
   Duration handshake_duration_{0};
+  // Null after a successful handshake.
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;
-  // Transport bytes that OpenSSL has not read yet.
+  // Transport bytes that are not processed yet.
   std::string_view input_;
   // Transport bytes that arrived between the handshake and start_receiving().
   std::string backlog_;
-  Buffer output_;
-  size_t output_size_ = 0;
-  // Sent under the current key.
-  uint64_t record_count_ = 0;
+  std::string handshake_output_;
+  // Null after the handshake if the bytes are not encrypted.
+  std::unique_ptr<TlsRecordEncoder> encoder_;
+  std::unique_ptr<TlsRecordDecoder> decoder_;
   std::optional<Error> close_error_;
   Event handshake_ended_;
   Stream::Receiver* receiver_ = nullptr;
