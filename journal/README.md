@@ -59,6 +59,7 @@ The options for a design, their measurements, and the choice.
 - [The cost of validating every read](decisions/read-validation.md)
 - [Rebalancing, writable space and low-space reclamation](decisions/rebalancing.md)
 - [Marking without all partitions](decisions/referring-partitions.md)
+- [The mount polls the mount tables for bind mounts and nested mounts](decisions/related-mounts.md)
 - [Where large files and repairs go](decisions/repair-placement.md)
 - [Reserve space for backfill and repair](decisions/repair-reserve.md)
 - [Copying the replica of a large, busy partition](decisions/replica-copies.md)
@@ -233,6 +234,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`node --check` accepted what the start refused](bugs/node-check.md)
 - [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
 - [One old `..` in a covered mount, not diagnosed](bugs/old-parent-in-covered-mount.md)
+- [`..` of a moved directory was the old parent on a slow cluster](bugs/old-parent-on-a-slow-cluster.md)
 - [An open during the mount's own append left a short size](bugs/open-during-append.md)
 - [An open kept a writable mapping's stale pages after a change of leader](bugs/open-keeps-stale-pages.md)
 - [`status` and the dashboard were better than the truth](bugs/optimistic-health-reports.md)

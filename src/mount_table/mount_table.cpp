@@ -18,7 +18,10 @@ std::vector<MountTableEntry> read_mount_table(const std::string& path) {
     entries.push_back({.mount_point = mnt_fs_get_target(entry),
                        .file_system_type = mnt_fs_get_fstype(entry),
                        .device_number = mnt_fs_get_devno(entry),
-                       .is_read_only = mnt_fs_get_option(entry, "ro", nullptr, nullptr) == 0});
+                       .is_read_only = mnt_fs_get_option(entry, "ro", nullptr, nullptr) == 0,
+                       .mount_id = mnt_fs_get_id(entry),
+                       .parent_mount_id = mnt_fs_get_parent_id(entry),
+                       .root = mnt_fs_get_root(entry) != nullptr ? mnt_fs_get_root(entry) : ""});
   }
   return entries;
 }

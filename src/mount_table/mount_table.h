@@ -16,6 +16,10 @@ struct MountTableEntry {
   // 0 in an fstab.
   dev_t device_number = 0;
   bool is_read_only = false;
+  int mount_id = 0;
+  int parent_mount_id = 0;
+  // The mounted file or directory, as a path within its file system.
+  std::string root;
 };
 
 // Parses a mountinfo or fstab file without accessing its mount points. The result is empty if the

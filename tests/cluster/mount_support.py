@@ -5,6 +5,7 @@ import errno
 import multiprocessing
 import os
 import signal
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -88,3 +89,22 @@ def add_mount(cluster, *arguments):
         if pid_path.exists():
             os.kill(int(pid_path.read_text()), signal.SIGTERM)
             wait_until(lambda: not pid_path.exists(), description="the mount to exit")
+
+
+@contextlib.contextmanager
+def run_container(mount_point, setup_script):
+    """Yield a function that runs a script in a new mount namespace, and returns its output."""
+    def run_script(script):
+        print(f'echo "$({{ {script}; }} 2>&1 | xargs -d"\\n")"', file=shell.stdin, flush=True)
+        return shell.stdout.readline().strip()
+
+    with subprocess.Popen(["unshare", "--mount", "sh"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True) as shell:
+        try:
+            # The copies of other tests' mounts would keep their processes running.
+            run_script(f"findmnt -rn -o TARGET -t fuse.quorumfs | grep -vxF {mount_point}"
+                       " | xargs -r umount --lazy --no-canonicalize")
+            assert run_script(setup_script) == ""
+            yield run_script
+        finally:
+            shell.kill()

@@ -185,7 +185,12 @@ void KernelRequest::reply_error(const Error& error) {
     context_.failed_request_log.record_failure(get_origin(), error);
   }
   if (opcode_ == FUSE_READ) prepare_read_reply();
-  fuse_reply_err(std::exchange(raw_request_, nullptr), get_errno(error.code));
+  const bool would_detach_mount =
+      entry_ && (is_cluster_failure(error) || error.code == ErrorCode::kPermissionDenied) &&
+      context_.session.may_invalidate_after_failed_lookup() &&
+      context_.mount_table_monitor.leads_to_mount_point(*entry_);
+  fuse_reply_err(std::exchange(raw_request_, nullptr),
+                 would_detach_mount ? ENOMEM : get_errno(error.code));
 }
 
 void KernelRequest::release_caller(const Error& error) {

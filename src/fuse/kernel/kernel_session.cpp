@@ -116,6 +116,12 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   return {};
 }
 
+bool KernelSession::may_invalidate_after_failed_lookup() const {
+  // That of Linux 7.3, which is the oldest kernel that was seen to keep the entry.
+  constexpr uint32_t kMinProtocolMinorVersion = 47;
+  return kernel_offer_.minor < kMinProtocolMinorVersion;
+}
+
 Task<void> KernelSession::wait_for_queued_requests() {
   pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
   for (int i = 0; i < kMaxQueuePollCount && poll(&device, 1, 0) > 0; ++i) {
@@ -176,7 +182,8 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     auto& reply = *static_cast<fuse_init_out*>(body.iov_base);
     reply.flags |= FUSE_INIT_EXT;
     reply.flags2 |= kDirectIoAllowMmapFlag;
-    const auto& offer = *reinterpret_cast<const fuse_init_in*>(&self.get_request_header() + 1);
+    const fuse_init_in& offer = self.kernel_offer_ =
+        *reinterpret_cast<const fuse_init_in*>(&self.get_request_header() + 1);
     // libfuse 3.14 does not pass this capability on.
     reply.flags |= offer.flags & FUSE_PARALLEL_DIROPS;
     if (offer.flags & FUSE_INIT_EXT) reply.flags2 |= offer.flags2 & kHasSyncfsFlag;

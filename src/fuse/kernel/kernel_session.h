@@ -36,6 +36,10 @@ class KernelSession {
                      size_t max_page_count, const fuse_lowlevel_ops& operations,
                      std::function<void()> unmount_handler);
   int get_device_descriptor() const { return fuse_session_fd(session_); }
+  const MountIdentity& get_identity() const { return identity_; }
+  // Returns whether the kernel may invalidate an entry whose lookup fails with any error but ENOMEM
+  // and EINTR.
+  bool may_invalidate_after_failed_lookup() const;
   MountClone& get_clone() { return clone_; }
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
@@ -87,6 +91,7 @@ class KernelSession {
   MountClone clone_{loop_, identity_};
   bool covers_dead_mount_ = false;
   bool uses_readdirplus_ = false;
+  fuse_init_in kernel_offer_{};
   size_t max_write_bytes_ = 0;
   Buffer receive_buffer_;
   bool is_receive_buffer_shared_ = false;

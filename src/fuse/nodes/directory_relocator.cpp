@@ -2,13 +2,15 @@
 
 #include <climits>
 
+#include "client/metadata_session.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/mount_context.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kMaxCallerDelay = 2s;
+constexpr Duration kMaxBlockedTime = 2s;
+constexpr Duration kBlockingPollInterval = 20ms;
 constexpr Duration kRelocationTimeout = 10s;
 // A retry waits for this fraction of the time that has passed.
 constexpr int kRetryDelayDivisor = 32;
@@ -66,9 +68,9 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
       accessor_(loop, context, find_mount_root),
       scope_(loop) {}
 
-Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
-                                             InodeId parent_id, pid_t caller_thread_id,
-                                             bool follows_lookup) {
+Task<Result<bool>> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
+                                                     InodeId parent_id, pid_t caller_thread_id,
+                                                     bool follows_lookup) {
   if (directory->dentry.has_parent(parent_id) ||
       directory->dentry.unreachable_parent_id == parent_id ||
       accessor_.find_access(caller_thread_id)) {
@@ -83,15 +85,34 @@ Task<bool> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> director
   for (int attempt = 0; attempt < 2 && !directory->dentry.has_parent(parent_id); ++attempt) {
     const auto [position, is_new] = relocations_.try_emplace(directory->node_id);
     if (is_new) {
-      position->second = std::make_shared<Relocation>(directory, parent_id, loop_.get_time());
+      position->second = std::make_shared<Relocation>(directory, parent_id);
       scope_.spawn(run_relocation(position->second));
     }
     const std::shared_ptr<Relocation> relocation = position->second;
-    co_await relocation->finished.wait(relocation->start_time + kMaxCallerDelay);
-    if (relocation->is_unreachable) co_return directory->dentry.has_parent(parent_id);
+    co_await wait_for_relocation(*relocation);
+    if (directory->dentry.has_parent(parent_id)) break;
+    const Result<void>& result = relocation->result;
+    if (has_error(result, ErrorCode::kNotSupported)) co_return false;
+    if (is_transient_failure(result) || has_error(result, ErrorCode::kIoError))
+      co_return Failure(result.error());
     if (is_new) break;
   }
   co_return true;
+}
+
+// Neither a slow cluster nor a pause of this process counts as blocked time.
+Task<void> DirectoryRelocator::wait_for_relocation(Relocation& relocation) {
+  const auto is_own_request = [&](const KernelRequest::Link& link) {
+    return find_directory(link.request->get_caller().pid) == relocation.directory;
+  };
+  while (relocation.blocked_time < kMaxBlockedTime) {
+    const Duration next_time = relocation.blocked_time + kBlockingPollInterval;
+    if (co_await relocation.finished.wait(loop_.get_time() + kBlockingPollInterval)) break;
+    if (*relocation.has_reached_kernel &&
+        std::ranges::none_of(context_.pending_requests, is_own_request)) {
+      relocation.blocked_time = std::max(relocation.blocked_time, next_time);
+    }
+  }
 }
 
 std::shared_ptr<MountNode> DirectoryRelocator::find_directory(pid_t thread_id) const {
@@ -103,30 +124,37 @@ std::shared_ptr<MountNode> DirectoryRelocator::find_directory(pid_t thread_id) c
 
 Task<void> DirectoryRelocator::run_relocation(std::shared_ptr<Relocation> relocation) {
   MountNode& directory = *relocation->directory;
-  Result<void> result = co_await look_up_new_path(directory);
+  const TimePoint start_time = loop_.get_time();
+  Result<void> result = co_await look_up_new_path(relocation);
   while (!result && !is_permanent_failure(result) &&
-         loop_.get_time() < relocation->start_time + kRelocationTimeout) {
-    co_await loop_.sleep_for((loop_.get_time() - relocation->start_time) / kRetryDelayDivisor);
-    result = co_await look_up_new_path(directory);
+         loop_.get_time() < start_time + kRelocationTimeout) {
+    co_await loop_.sleep_for((loop_.get_time() - start_time) / kRetryDelayDivisor);
+    result = co_await look_up_new_path(relocation);
   }
   if (!result) failure_log_.record_failure({.inode_id = directory.handle.inode_id}, result.error());
-  relocation->is_unreachable = has_error(result, ErrorCode::kNotSupported);
+  relocation->result = result;
   directory.dentry.unreachable_parent_id =
-      is_permanent_failure(result) && !relocation->is_unreachable ? relocation->parent_id : 0;
+      is_permanent_failure(result) && !has_error(result, ErrorCode::kNotSupported)
+          ? relocation->parent_id
+          : 0;
   relocations_.erase(directory.node_id);
   relocation->finished.set();
 }
 
-Task<Result<void>> DirectoryRelocator::look_up_new_path(const MountNode& directory) {
+Task<Result<void>> DirectoryRelocator::look_up_new_path(std::shared_ptr<Relocation> relocation) {
+  const MountNode& directory = *relocation->directory;
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
                           co_await context_.client.get_attributes(directory.handle));
   if (directory.lookup_count == 0 || directory.dentry.has_parent(attributes.parent_id)) {
     co_return Result<void>{};
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::string path, co_await find_path(context_.client, attributes));
-  QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(
-      directory.node_id,
-      [path](const Descriptor& root, size_t) { return look_up_path(root, path); }));
+  const MountAccessor::Call call = [path, has_reached_kernel = relocation->has_reached_kernel](
+                                       const Descriptor& root, size_t) {
+    *has_reached_kernel = true;
+    return look_up_path(root, path);
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(directory.node_id, call));
   if (directory.dentry.has_parent(attributes.parent_id)) co_return Result<void>{};
   co_return make_error(ErrorCode::kConflict, "the kernel has cached another node at the new path");
 }

@@ -20,11 +20,11 @@ class DirectoryRelocator {
   DirectoryRelocator(EventLoop& loop, MountContext& context);
 
   // Waits until the dentry of `directory` is below the inode `parent_id`, but only for a bounded
-  // time, because the kernel moves it only while its old parent is unlocked. `follows_lookup` is
-  // the result of NodeSelector::record_use(). Returns false if this process cannot reach the new
-  // path.
-  Task<bool> update_parent(std::shared_ptr<MountNode> directory, InodeId parent_id,
-                           pid_t caller_thread_id, bool follows_lookup);
+  // time while the kernel blocks the move, as it does while the old parent is locked.
+  // `follows_lookup` is the result of NodeSelector::record_use(). Returns false if this process
+  // cannot reach the new path. Errors: the cluster has not reported that path.
+  Task<Result<bool>> update_parent(std::shared_ptr<MountNode> directory, InodeId parent_id,
+                                   pid_t caller_thread_id, bool follows_lookup);
   // Returns the directory whose new path the thread is looking up, or null.
   std::shared_ptr<MountNode> find_directory(pid_t thread_id) const;
 
@@ -32,13 +32,16 @@ class DirectoryRelocator {
   struct Relocation {
     std::shared_ptr<MountNode> directory;
     InodeId parent_id = 0;
-    TimePoint start_time;
+    Duration blocked_time{0};
     Event finished;
-    bool is_unreachable = false;
+    Result<void> result;
+    // A thread has started to look up the new path.
+    std::shared_ptr<std::atomic<bool>> has_reached_kernel = std::make_shared<std::atomic<bool>>();
   };
 
   Task<void> run_relocation(std::shared_ptr<Relocation> relocation);
-  Task<Result<void>> look_up_new_path(const MountNode& directory);
+  Task<Result<void>> look_up_new_path(std::shared_ptr<Relocation> relocation);
+  Task<void> wait_for_relocation(Relocation& relocation);
 
   MountContext& context_;
   EventLoop& loop_;

@@ -107,8 +107,10 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   if (attributes.is_regular_file()) {
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
   } else if (attributes.is_directory()) {
-    const bool is_reachable = co_await context.directory_relocator.update_parent(
-        node, attributes.parent_id, request.get_caller().pid, follows_lookup);
+    QFS_CO_ASSIGN_OR_RETURN(
+        const bool is_reachable,
+        co_await context.directory_relocator.update_parent(
+            node, attributes.parent_id, request.get_caller().pid, follows_lookup));
     if (!is_reachable) co_return request.reply_unreachable_mount();
     // The next use of ".." must cause another request.
     if (!node->dentry.has_parent(attributes.parent_id)) attributes.lease_expiry = {};

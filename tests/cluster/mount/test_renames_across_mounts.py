@@ -241,6 +241,20 @@ def test_directory_is_found_below_its_former_child(directories):
         assert os.stat("old", dir_fd=descriptor).st_ino == (remote / "child/old").stat().st_ino
 
 
+def test_parent_of_a_moved_directory_is_the_new_one_on_a_slow_network(start_cluster):
+    cluster = start_cluster(node_count=14)
+    root, new_path = cluster.mounts[0], "/".join("n" * 50)
+    for name, path in (("old", "old"), ("new", new_path)):
+        (root / path).mkdir(parents=True)
+        (root / path / "state").symlink_to(name)
+    (root / "old/job").mkdir()
+    with open_descriptor(root / "old/job", os.O_PATH) as descriptor:
+        cluster.run_command("mv", "/old/job", f"/{new_path}/job")
+        for index in range(14):
+            cluster.run_command("fault", f"node.{index}", "--network-delay-ms", 15)
+        assert os.readlink("../state", dir_fd=descriptor) == "new"
+
+
 @pytest.mark.parametrize("directories", ["rw"], indirect=True)
 @pytest.mark.parametrize("is_new_path_used", [False, True])
 def test_parent_of_a_moved_directory_is_the_new_one(directories, is_new_path_used):

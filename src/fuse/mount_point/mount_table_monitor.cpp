@@ -1,0 +1,99 @@
+#include "fuse/mount_point/mount_table_monitor.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+// Together with the report of a claim, it must stay below kUnclaimedFileRetention.
+constexpr Duration kPollInterval = 2s;
+// A container runtime can resolve a source this long before it mounts it.
+constexpr Duration kPollingPeriod = 30s;
+constexpr std::string_view kDeletedSuffix = "//deleted";
+
+std::vector<std::string> split_names(std::string path) {
+  if (path.ends_with(kDeletedSuffix)) path.resize(path.size() - kDeletedSuffix.size());
+  return absl::StrSplit(path, '/', absl::SkipEmpty());
+}
+
+// Returns the entry of each component, or none if the kernel lacks a directory of `path`.
+std::vector<EntryKey> list_entries(const NodeTable& nodes, const std::string& path) {
+  std::vector<EntryKey> entries;
+  std::shared_ptr<MountNode> parent = nodes.get_node(FUSE_ROOT_ID);
+  for (const std::string& name : split_names(path)) {
+    if (!parent) return {};
+    parent = nodes.find_node_at_entry(entries.emplace_back(parent->node_id, name));
+  }
+  return entries;
+}
+
+// Returns whether the kernel last found `file` at `names`, even if that has been replaced since.
+bool was_at_path(const NodeTable& nodes, const MountNode& file,
+                 const std::vector<std::string>& names) {
+  const MountNode* node = &file;
+  for (size_t index = names.size(); index-- > 0 && node != nullptr;) {
+    const EntryKey entry = node->dentry.key;
+    if (entry != EntryKey(entry.parent_id, names[index])) return false;
+    node = nodes.find_node_by_id(entry.parent_id).get();
+  }
+  return node != nullptr && node->node_id == FUSE_ROOT_ID;
+}
+
+}  // namespace
+
+bool MountTableMonitor::leads_to_mount_point(EntryKey entry) const {
+  return std::ranges::any_of(covered_paths_, [&](const std::string& path) {
+    return std::ranges::count(list_entries(context_.nodes, path), entry) > 0;
+  });
+}
+
+Task<void> MountTableMonitor::poll_mount_tables() {
+  const auto read_tables = [device_number = context_.session.get_identity().device_number] {
+    return RelatedMounts::read_from_kernel(device_number);
+  };
+  double request_count = 0;
+  TimePoint last_use_time;
+  while (true) {
+    co_await context_.client.get_runtime().sleep_for(kPollInterval);
+    if (const double count = context_.request_counter.Value();
+        std::exchange(request_count, count) != count) {
+      last_use_time = context_.get_time();
+    }
+    const bool has_claims = std::ranges::any_of(
+        bind_mounts_, [](const auto& entry) { return !entry.second.claims.empty(); });
+    if (!has_claims && context_.get_time() > last_use_time + kPollingPeriod) continue;
+    RelatedMounts mounts = co_await reader_thread_.run_call(read_tables);
+    covered_paths_ = std::move(mounts.covered_paths);
+    claim_bound_files(mounts.roots);
+  }
+}
+
+void MountTableMonitor::claim_bound_files(const std::map<int, std::string>& roots) {
+  const NodeTable& nodes = context_.nodes;
+  std::erase_if(bind_mounts_, [&](const auto& entry) { return !roots.contains(entry.first); });
+  for (const auto& [mount_id, root] : roots) {
+    BindMount& mount = bind_mounts_[mount_id];
+    const std::string former_root = std::exchange(mount.root, root);
+    if (!root.ends_with(kDeletedSuffix)) {
+      const std::vector<EntryKey> entries = list_entries(nodes, root);
+      const auto node = entries.empty() ? nullptr : nodes.find_node_at_entry(entries.back());
+      // The kernel reuses mount ids.
+      if (former_root != root) mount.claims.clear();
+      if (node && S_ISREG(node->mode)) mount.claims = {context_.client.claim_file(node->handle)};
+      continue;
+    }
+    const std::vector<std::string> names = split_names(root);
+    if (former_root == root || (split_names(former_root) == names && !mount.claims.empty()))
+      continue;
+    for (const std::shared_ptr<MountNode>& node : nodes.list_attached_nodes()) {
+      if (S_ISREG(node->mode) && was_at_path(nodes, *node, names))
+        mount.claims.push_back(context_.client.claim_file(node->handle));
+    }
+  }
+}
+
+}  // namespace quorumfs

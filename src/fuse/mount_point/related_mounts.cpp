@@ -1,0 +1,49 @@
+#include "fuse/mount_point/related_mounts.h"
+
+#include <absl/strings/ascii.h>
+
+#include <filesystem>
+
+#include "mount_table/mount_table.h"
+
+namespace quorumfs {
+namespace {
+
+void add_table(const std::vector<MountTableEntry>& table, dev_t device_number,
+               RelatedMounts& mounts) {
+  std::map<int, MountTableEntry> entries_by_id;
+  for (const MountTableEntry& entry : table) entries_by_id[entry.mount_id] = entry;
+  for (const MountTableEntry& entry : table) {
+    const MountTableEntry& parent = entries_by_id[entry.parent_mount_id];
+    if (entry.device_number == device_number) {
+      mounts.roots[entry.mount_id] = entry.root;
+      mounts.locations.emplace(parent.device_number, entry.mount_point);
+    }
+    if (parent.device_number == device_number && entry.mount_point.starts_with(parent.mount_point))
+      mounts.covered_paths.insert(parent.root + "/" +
+                                  entry.mount_point.substr(parent.mount_point.size()));
+  }
+}
+
+}  // namespace
+
+RelatedMounts RelatedMounts::read_from_kernel(dev_t device_number) {
+  RelatedMounts mounts;
+  // A process sees only the mounts below its root directory.
+  std::set<std::pair<std::string, std::string>> known_views;
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    const std::filesystem::path& path = process->path();
+    if (!absl::ascii_isdigit(path.filename().native().front())) continue;
+    const std::pair<std::string, std::string> view{read_symlink(path / "ns/mnt", error),
+                                                   read_symlink(path / "root", error)};
+    if (view.first.empty() || known_views.contains(view)) continue;
+    const std::vector<MountTableEntry> table = read_mount_table(path / "mountinfo");
+    if (!table.empty()) known_views.insert(view);
+    add_table(table, device_number, mounts);
+  }
+  return mounts;
+}
+
+}  // namespace quorumfs
