@@ -51,7 +51,8 @@ def format_row(fault: str, results: list[SeedResult]) -> str:
         cells.append(f"{max(result[fault][key] / result['none'][key] for result in results):.2f}")
     cells += [f"{max(get_values(key)):.0f}" for key in ("max", "takeover")]
     cells += [f"{sum(get_values(key)):.0f}" for key in ("elections", "errors", "unknown")]
-    cells.append(f"{statistics.median(get_values('batches')):.0f}")
+    for key in "batches", "routing_requests", "segments":
+        cells.append(f"{statistics.median(get_values(key)):.0f}")
     return f"| {fault:22} | " + " | ".join(f"{cell:>5}" for cell in cells) + " |"
 
 
@@ -72,7 +73,8 @@ def main() -> None:
         results = list(pool.map(run_benchmark, commands))
     print(
         "| Fault | p50 | p99 | p99.9 | p99 ratio | p99.9 ratio | Slowest write | Slowest takeover "
-        "| Elections | Errors | Unknown | Raft batches/s |\n" + "|---" * 12 + "|"
+        "| Elections | Errors | Unknown | Raft batches/s | Routing requests | New segments |\n"
+        + "|---" * 14 + "|"
     )
     for fault in results[0]:
         print(format_row(fault, results))

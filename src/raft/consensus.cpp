@@ -86,6 +86,7 @@ void Consensus::enter_term(uint64_t term) {
 void Consensus::become_follower() {
   if (leader_) {
     if (!leader_->is_transferring()) demote_until(context_.now + context_.options.demotion_period);
+    if (is_saturated_) reported_saturation_end_time_ = demotion_end_time_;
     leader_.reset();
     reset_election_timer(context_.options.election_timeout);
   }

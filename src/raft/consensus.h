@@ -162,6 +162,9 @@ class Consensus {
   uint64_t conflict_index_ = 0;
   bool needs_snapshot_ = false;
   bool is_saturated_ = false;
+  // A saturated leader that is deposed counts as saturated during its demotion, because its load
+  // has moved to the successor.
+  TimePoint reported_saturation_end_time_;
   bool are_acknowledgements_paused_ = false;
 
   TimePoint election_time_;

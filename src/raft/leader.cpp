@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 namespace quorumfs::raft {
 namespace {
@@ -341,7 +342,7 @@ void Leader::send_append(Follower& follower, bool includes_entries, bool needs_r
   message.set_is_active(context_.now < activity_end_time_);
   message.set_successor_rank(follower.successor_rank);
   // The load that saturates this replica would follow the leadership.
-  message.set_slow_voter_count(count_slow_voters() + (is_saturated_ ? kSlowVoterLimit - 1 : 0));
+  message.set_slow_voter_count(count_slow_voters(is_saturated_ ? kSlowVoterLimit - 1 : 0));
   if (follower.clock_offset) {
     message.set_follower_time_us(encode_time(context_.now + *follower.clock_offset));
   }
@@ -378,10 +379,19 @@ bool Leader::is_healthy(const Follower& follower) const {
          follower.silent_time <= timeout && follower.lagging_time <= timeout;
 }
 
-uint32_t Leader::count_slow_voters() const {
-  return std::ranges::count_if(followers_, [&](const Follower& follower) {
-    return (follower.is_demoted || follower.is_saturated) && is_healthy(follower);
-  });
+uint32_t Leader::count_slow_voters(uint32_t saturated_count) const {
+  uint32_t demoted_count = 0;
+  for (const Follower& follower : followers_) {
+    if ((follower.is_saturated || follower.is_demoted) && is_healthy(follower))
+      ++(follower.is_saturated ? saturated_count : demoted_count);
+  }
+  if (saturated_count >= kSlowVoterLimit ||
+      std::cmp_greater_equal(
+          saturated_count + demoted_count,
+          std::max<int>(kSlowVoterLimit, get_quorum_size(log_.get_membership())))) {
+    return kSlowVoterLimit;
+  }
+  return std::min(saturated_count + demoted_count, kSlowVoterLimit - 1);
 }
 
 Duration Leader::compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const {

@@ -126,8 +126,10 @@ class Leader {
   void update_followers();
   Follower* find_follower(NodeId node_id);
   bool is_healthy(const Follower& follower) const;
-  // Returns the healthy followers that are demoted or saturated.
-  uint32_t count_slow_voters() const;
+  // Returns the healthy followers that are demoted or saturated, plus `saturated_count`, up to
+  // kSlowVoterLimit. One pause demotes a leader, so demotions complete the limit only in a
+  // majority.
+  uint32_t count_slow_voters(uint32_t saturated_count = 0) const;
   Duration compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const;
   // Returns the response time above which a follower is slow compared with the others.
   Duration get_max_response_time() const;

@@ -49,7 +49,7 @@ bool LeaderMonitor::record_round_trip(const Message& request) {
   if (request.follower_time_us() == 0 || excess > get_margin(is_loaded_)) return false;
   timely_append_time_ = now;
   if (excess > get_margin(/*is_loaded=*/false)) return true;
-  tolerated_stall_.raise_value(request.peak_round_trip_us() * 1us * 5 / 4, now);
+  peak_round_trip_.record_delay(request.peak_round_trip_us() * 1us, now);
   typical_round_trip_.set_value(context_.timeouts.get_typical_round_trip(), now);
   return true;
 }
@@ -94,9 +94,10 @@ void LeaderMonitor::handle_response(NodeId sender_id, const Message& response) {
   }
 }
 
+int LeaderMonitor::get_time_factor() const { return is_loaded_ ? kLoadedTimeFactor : 1; }
+
 Duration LeaderMonitor::get_ping_interval() const {
-  return (is_loaded_ ? kLoadedTimeFactor : 1) *
-         std::max(context_.options.takeover_timeout / kPingsPerTimeout,
+  return std::max(get_time_factor() * context_.options.takeover_timeout / kPingsPerTimeout,
                   get_stall_limit() / (kPingsPerTimeout + 1));
 }
 
@@ -116,14 +117,17 @@ Duration LeaderMonitor::get_peer_ping_delay() const {
 }
 
 Duration LeaderMonitor::get_stall_limit() const {
-  return std::max({context_.options.takeover_timeout, tolerated_stall_.get_value(context_.now),
-                   kElectionRoundCount * peer_round_trip_.get_value(context_.now),
-                   kElectionRoundCount * typical_round_trip_.get_value(context_.now)});
+  const TimePoint now = context_.now;
+  const Duration election_duration =
+      kElectionRoundCount *
+      std::max(peer_round_trip_.get_value(now), typical_round_trip_.get_value(now));
+  return std::max(
+      get_time_factor() * std::max(context_.options.takeover_timeout, election_duration),
+      peak_round_trip_.get_value(now) * 5 / 4);
 }
 
 Duration LeaderMonitor::get_takeover_threshold() const {
-  return get_stall_limit() * (is_loaded_ ? kLoadedTimeFactor : 1) +
-         (rank_ - 1) * get_ping_interval();
+  return get_stall_limit() + (rank_ - 1) * get_ping_interval();
 }
 
 bool LeaderMonitor::has_quorum(absl::FunctionRef<bool(const PeerState&)> predicate) const {

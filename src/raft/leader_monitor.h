@@ -49,6 +49,7 @@ class LeaderMonitor {
   bool record_round_trip(const Message& request);
   // By how much the leader's round trip may exceed two of the peers'.
   Duration get_margin(bool is_loaded) const;
+  int get_time_factor() const;
   Duration get_ping_interval() const;
   // How long the timely append `request` postpones the next ping.
   Duration get_silence_limit(const Message& request) const;
@@ -76,7 +77,7 @@ class LeaderMonitor {
   bool is_loaded_ = false;
   TimePoint timely_append_time_;
   // From timely appends only, so that a slow leader cannot raise them.
-  DecayingDuration tolerated_stall_;
+  PeakDelay peak_round_trip_;
   DecayingDuration typical_round_trip_;
 
   absl::btree_map<NodeId, PeerState> peers_;

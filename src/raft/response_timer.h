@@ -20,7 +20,7 @@ class ResponseTimer {
     if (!sample_ || sequence < sample_->sequence || durable_index < sample_->last_index) return;
     const Duration duration = now - sample_->start_time;
     average_ += (duration - average_) / kSampleWeightDivisor;
-    peak_.raise_value(std::min(duration, kMaxPeak), now);
+    peak_.record_delay(duration, now);
     sample_.reset();
   }
 
@@ -39,11 +39,9 @@ class ResponseTimer {
   };
 
   static constexpr int kSampleWeightDivisor = 8;
-  // A longer stall says little about the next ones.
-  static constexpr Duration kMaxPeak = 200ms;
 
   Duration average_{0};
-  DecayingDuration peak_;
+  PeakDelay peak_;
   std::optional<Sample> sample_;
 };
 

@@ -198,6 +198,7 @@ GroupHost::GroupHost(Runtime& runtime, Disk& disk, RpcClient& rpc_client, RpcSer
       state_(std::make_unique<State>(runtime, disk, rpc_client, rpc_server, cluster_view, node_id,
                                      options, std::move(state_machine_factory))) {
   state_->register_handlers(rpc_server);
+  add_leader_task([this](Replica&) -> Task<void> { co_return state_->balancer.publish_load(); });
   register_handler<StateMachine>(
       kGetLeaderTime,
       [this, &runtime](Replica&, StateMachine&, auto,

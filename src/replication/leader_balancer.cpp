@@ -87,7 +87,7 @@ void LeaderBalancer::relieve_request_queue() {
     if (!has_backlog || request_count == 0 || request_count > max_request_count) continue;
     total_request_count += request_count;
     // A new leader first gets the repeated requests of all its clients.
-    is_loaded |= load.sample_count < 2;
+    is_loaded |= load.leader_sample_count < 2;
     if (group_id != kControllerGroupId) group_ids.push_back(group_id);
   }
   if (group_ids.empty() || total_request_count > max_request_count) {
@@ -128,16 +128,31 @@ void LeaderBalancer::update_request_rates() {
   const TimePoint now = runtime_.get_time();
   const double sample_seconds = to_seconds(now - std::exchange(sample_start_time_, now));
   absl::btree_map<GroupId, GroupLoad> loads;
-  double total_rate = 0;
   for (const auto& [group_id, replica] : replicas_.get_replicas()) {
-    if (!replica->is_leader()) continue;
     GroupLoad& load = loads[group_id] = group_loads_[group_id];
-    const double rate = std::exchange(load.sample_request_count, 0) / sample_seconds;
+    const raft::Consensus& consensus = replica->get_consensus();
+    const bool is_current =
+        !consensus.is_recovering() && !consensus.needs_snapshot() && consensus.get_leader_id() != 0;
+    const uint64_t old_index =
+        std::exchange(load.commit_index, is_current ? consensus.get_commit_index() : 0);
+    const uint64_t commit_count =
+        old_index != 0 && load.commit_index > old_index ? load.commit_index - old_index : 0;
+    const double rate =
+        std::max(std::exchange(load.sample_request_count, 0), commit_count) / sample_seconds;
+    load.leader_sample_count =
+        replica->is_leader() ? std::min(load.leader_sample_count + 1, kMaxSampleCount) : 0;
     load.sample_count = std::min(load.sample_count + 1, kMaxSampleCount);
     load.requests_per_second += (rate - load.requests_per_second) / load.sample_count;
-    total_rate += load.requests_per_second;
   }
   group_loads_ = std::move(loads);
+  publish_load();
+}
+
+void LeaderBalancer::publish_load() {
+  double total_rate = 0;
+  for (const auto& [group_id, replica] : replicas_.get_replicas()) {
+    if (replica->is_leader()) total_rate += group_loads_[group_id].requests_per_second;
+  }
   environment_.batcher.set_leader_load(total_rate);
 }
 
@@ -147,7 +162,7 @@ void LeaderBalancer::balance_leaders() {
   if (is_in_maintenance(environment_.node_id)) return transfer_leaders_out_of_rack();
   if (!environment_.options.is_leader_balancing_enabled) return;
   const double own_rate = environment_.batcher.get_leader_load();
-  const double own_cost = compute_cost(group_loads_.size(), own_rate);
+  const double own_cost = compute_cost(environment_.batcher.get_leader_count(), own_rate);
   const double max_target_cost =
       own_cost - std::max(kIdleGroupCost / 2, kHysteresisShare * own_rate);
   double lowest_cost = own_cost;

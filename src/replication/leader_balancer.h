@@ -20,6 +20,8 @@ class LeaderBalancer {
   void record_peer_load(const proto::RaftBatch& batch);
   // See kCompareRoutes.
   void handle_slow_route_report(uint64_t reporter_id);
+  // Makes later batches report the load of the groups that this node leads now.
+  void publish_load();
   // Updates the groups' request rates, and moves at most one leadership. Call it about once per
   // second.
   void balance_leaders();
@@ -29,7 +31,11 @@ class LeaderBalancer {
     // Since the last calls of update_request_rates() and of relieve_request_queue().
     uint64_t sample_request_count = 0;
     uint64_t window_request_count = 0;
+    // At the last sample, or 0 if the replica was not current.
+    uint64_t commit_index = 0;
     int sample_count = 0;
+    // The samples since this node last started to lead the group.
+    int leader_sample_count = 0;
     double requests_per_second = 0;
   };
 
@@ -43,7 +49,8 @@ class LeaderBalancer {
   ReplicaEnvironment& environment_;
   Runtime& runtime_;
   ReplicaSet& replicas_;
-  // Of the groups that this node leads.
+  // Of all replicas. A follower counts commits, so that the rate of a group covers the same period
+  // on its old and its new leader.
   absl::btree_map<GroupId, GroupLoad> group_loads_;
   // The result of compute_cost() for the last report of each peer.
   absl::flat_hash_map<NodeId, double> peer_costs_;

@@ -15,7 +15,6 @@
 namespace quorumfs {
 namespace {
 
-constexpr int kStorageNodeCount = 18;
 constexpr size_t kLogsPerClient = 4;
 // The other writes go to new files.
 constexpr double kLogShare = 0.7;
@@ -31,8 +30,12 @@ struct Settings {
   int client_count = 40;
   uint32_t partition_count = 4;
   int metadata_node_count = 9;
+  int storage_node_count = 18;
+  double warmup_seconds = 3;
   double duration_seconds = 5.3;
   double mean_pause_ms = 3;
+  double steal_percent = 0;
+  double system_call_us = 0;
   double watched_share = 0;
   bool has_trace = false;
 };
@@ -48,7 +51,8 @@ Result<Fault> parse_fault(const std::string& name) {
   if (name == "none") return Fault{name, {}, ""};
   const size_t colon_index = name.rfind(':');
   const std::string target = name.substr(colon_index + 1);
-  const std::set<std::string> targets{"leader", "two", "follower", "storage", "all", "random"};
+  const std::set<std::string> targets{"leader", "two", "follower", "storage",
+                                      "three",  "all", "random",   "percent"};
   if (!targets.contains(target)) {
     return make_error(ErrorCode::kInvalidArgument, "fault \"{}\" has an unknown target", name);
   }
@@ -59,10 +63,11 @@ Result<Fault> parse_fault(const std::string& name) {
 double to_milliseconds(Duration duration) { return to_seconds(duration) * 1000; }
 
 SimulatedCluster::Options make_cluster_options(const Settings& settings) {
-  SimulatedCluster::Options options{.node_count = kStorageNodeCount + settings.metadata_node_count,
-                                    .metadata_node_count = settings.metadata_node_count,
-                                    .partition_count = settings.partition_count,
-                                    .node = {}};
+  SimulatedCluster::Options options{
+      .node_count = settings.storage_node_count + settings.metadata_node_count,
+      .metadata_node_count = settings.metadata_node_count,
+      .partition_count = settings.partition_count,
+      .node = {}};
   options.node.storage.journal_bytes = 4 << 20;
   options.node.replication.journal_bytes = 8 << 20;
   options.node.replication.restart_reserve_bytes = 0;
@@ -87,8 +92,15 @@ class Benchmark {
       directory_ids_.try_emplace(get_inode_partition(inode_id), inode_id);
     }
     const Duration mean_pause = from_seconds(settings.mean_pause_ms / 1000);
-    for (int i = 0; i < cluster_.get_node_count(); ++i)
+    for (int i = 0; i < cluster_.get_node_count(); ++i) {
       injector_.add_node(cluster_.get_host(i), mean_pause);
+      injector_.start_cpu_steal(cluster_.get_host(i), settings.steal_percent);
+    }
+    const Duration system_call = from_seconds(settings.system_call_us / 1e6);
+    for (int i = 0; i < settings.metadata_node_count; ++i) {
+      cluster_.get_host(i).get_processor_costs() = {
+          .work_item = system_call / 5, .system_call = system_call, .handshake = 12 * system_call};
+    }
     // Balances the leaders, and ends the demotions of the start.
     simulator_.run_for(11s);
     for (int i = 0; i < settings.client_count; ++i) {
@@ -97,7 +109,8 @@ class Benchmark {
       machines_.emplace_back(simulator_.get_host(name), cluster_.connect_client(name));
     }
     for (Machine& machine : machines_) machine.tasks.spawn(generate_arrivals(machine));
-    simulator_.run_for(3s + simulator_.get_host("setup").add_jitter(100ms));
+    simulator_.run_for(from_seconds(settings.warmup_seconds) +
+                       simulator_.get_host("setup").add_jitter(100ms));
   }
 
   // Returns the node that leads partition 0 after its leader has become slow, or kNoNodeIndex.
@@ -113,17 +126,18 @@ class Benchmark {
   // `successor_index` is slow too, unless it is kNoNodeIndex.
   void measure_fault(const Fault& fault, int successor_index) {
     const double initial_term_count = cluster_.sum_metric("raft_leaderships_total");
+    const double initial_request_count = count_routing_requests();
+    const double initial_segment_count = sum_client_metric("client_segments_opened_total");
     const double initial_batch_count = cluster_.sum_metric("raft_sent_batches_total");
     start_time_ = simulator_.get_time();
     end_time_ = start_time_ + from_seconds(settings_.duration_seconds);
     std::set<int> slow_indexes = select_nodes(fault.target);
     if (successor_index != kNoNodeIndex) slow_indexes.insert(successor_index);
-    if (settings_.has_trace) set_log_level(LogLevel::kInfo);
     for (const int index : slow_indexes) {
       QFS_LOG_INFO("node.{} becomes slow", index);
       injector_.inject_slowness(cluster_.get_host(index), fault.slowness, end_time_);
     }
-    if (fault.target == "random") redraw_slow_node(fault.slowness, std::mt19937_64(settings_.seed));
+    if (fault.target == "random" || fault.target == "percent") redraw_slow_nodes(fault);
 
     const auto has_fast_leader = [&] {
       const int index = find_leader(0).second;
@@ -140,13 +154,15 @@ class Benchmark {
     };
     fmt::print(
         "fault={} writes={} p50={:.1f} p99={:.1f} p999={:.1f} max={:.1f} takeover={:.0f} "
-        "elections={} errors={} unknown={} batches={:.0f}\n",
+        "elections={} errors={} unknown={} batches={:.0f} routing_requests={} segments={}\n",
         fault.name, latencies_.size(), get_quantile(0.5), get_quantile(0.99), get_quantile(0.999),
         get_quantile(1), to_milliseconds(takeover_duration),
         cluster_.sum_metric("raft_leaderships_total") - initial_term_count, error_count_,
         unknown_count_,
         (cluster_.sum_metric("raft_sent_batches_total") - initial_batch_count) /
-            to_seconds(simulator_.get_time() - start_time_));
+            to_seconds(simulator_.get_time() - start_time_),
+        count_routing_requests() - initial_request_count,
+        sum_client_metric("client_segments_opened_total") - initial_segment_count);
   }
 
  private:
@@ -157,6 +173,21 @@ class Benchmark {
     std::vector<FileClaim> logs;
     TaskScope tasks{host};
   };
+
+  double count_routing_requests() {
+    double request_count = 0;
+    for (const char* method : {"wait_for_leader", "compare_routes", "get_leader_time"}) {
+      request_count +=
+          cluster_.sum_metric(fmt::format("rpc_requests_total{{method=\"{}\"}}", method));
+    }
+    return request_count;
+  }
+
+  double sum_client_metric(const std::string& name) {
+    double sum = 0;
+    for (const Machine& machine : machines_) sum += machine.host.get_metrics().get_values()[name];
+    return sum;
+  }
 
   // Returns the highest term that has a leader, and that leader's index.
   std::pair<uint64_t, int> find_leader(GroupId group_id) {
@@ -173,6 +204,7 @@ class Benchmark {
     const int metadata_count = settings_.metadata_node_count;
     if (target == "leader" || target == "two") return {leader_index};
     if (target == "storage") return {metadata_count, metadata_count + 1};
+    if (target == "three") return {metadata_count, metadata_count + 1, metadata_count + 2};
     std::set<int> indexes;
     for (int i = 0; i < metadata_count; ++i) {
       if (target == "all" || (target == "follower" && i != leader_index && indexes.size() < 2 &&
@@ -183,12 +215,21 @@ class Benchmark {
     return indexes;
   }
 
-  void redraw_slow_node(Slowness slowness, std::mt19937_64 engine) {
+  // Metadata nodes get exactly their share of the draws, so that short runs are representative.
+  void redraw_slow_nodes(const Fault& fault) {
     if (simulator_.get_time() >= end_time_) return;
     const TimePoint end_time = simulator_.get_time() + kRedrawInterval;
-    injector_.inject_slowness(cluster_.get_host(engine() % settings_.metadata_node_count), slowness,
-                              end_time);
-    simulator_.schedule_event(end_time, [=, this] { redraw_slow_node(slowness, engine); });
+    const int metadata_count = settings_.metadata_node_count;
+    const int node_count = fault.target == "random" ? metadata_count : cluster_.get_node_count();
+    for (int i = 0; i < std::max(1, node_count / 100); ++i) {
+      const bool is_metadata_node = draw_count_++ * metadata_count % node_count < metadata_count;
+      const int index = is_metadata_node
+                            ? draw_engine_() % metadata_count
+                            : metadata_count + draw_engine_() % settings_.storage_node_count;
+      QFS_LOG_INFO("node.{} becomes slow", index);
+      injector_.inject_slowness(cluster_.get_host(index), fault.slowness, end_time);
+    }
+    simulator_.schedule_event(end_time, [=, this] { redraw_slow_nodes(fault); });
   }
 
   // Returns null after an error.
@@ -262,6 +303,8 @@ class Benchmark {
   TimePoint start_time_ = kNoDeadline;
   TimePoint end_time_ = kNoDeadline;
   std::vector<Duration> latencies_;
+  std::mt19937_64 draw_engine_{settings_.seed};
+  int draw_count_ = 0;
   uint64_t file_count_ = 0;
   int pending_write_count_ = 0;
   int error_count_ = 0;
@@ -291,7 +334,7 @@ int measure_faults(const Settings& settings, const std::vector<std::string>& fau
     }
     faults.push_back(*fault);
   }
-  set_log_level(LogLevel::kError);
+  set_log_level(settings.has_trace ? LogLevel::kInfo : LogLevel::kError);
   Benchmark benchmark(settings);
   for (const Fault& fault : faults) {
     const int successor_index =
@@ -319,6 +362,12 @@ int main(int argument_count, char** arguments) {
   app.add_option("--clients", settings.client_count)->check(CLI::PositiveNumber);
   app.add_option("--partitions", settings.partition_count)->check(CLI::PositiveNumber);
   app.add_option("--metadata-nodes", settings.metadata_node_count)->check(CLI::Range(9, 200));
+  app.add_option("--storage-nodes", settings.storage_node_count)->check(CLI::Range(14, 1000));
+  app.add_option("--steal-percent", settings.steal_percent, "A node's time in pauses of 10-60 ms")
+      ->check(CLI::Range(0.0, 50.0));
+  app.add_option("--system-call-us", settings.system_call_us, "Its cost on a metadata node")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--warmup", settings.warmup_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--duration", settings.duration_seconds, "Seconds")->check(CLI::PositiveNumber);
   app.add_option("--pause-ms", settings.mean_pause_ms, "The mean pause of a healthy host")
       ->check(CLI::NonNegativeNumber);

@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr int kPausedPercent = 15;
+constexpr Duration kMinStealPause = 10ms;
+constexpr Duration kMaxStealPause = 60ms;
 constexpr Duration kStarvedRunDuration = 2ms;
 constexpr Duration kJitterInterval = 20ms;
 constexpr Duration kQueueTurnDuration = 100us;
@@ -56,6 +58,20 @@ void SlowHostInjector::add_client(SimulatedHost& host, Duration mean_pause) {
   hosts_.push_back(&host);
   client_hosts_.push_back(&host);
   start_random_pauses(host, mean_pause, kNoDeadline);
+}
+
+void SlowHostInjector::start_cpu_steal(SimulatedHost& host, double percent) {
+  if (percent == 0) return;
+  const auto draw_pause = [this] {
+    return kMinStealPause + Duration(random_engine_() % (kMaxStealPause - kMinStealPause).count());
+  };
+  const auto draw_run = [=, this] {
+    return draw_exponential(
+        from_seconds(to_seconds(kMinStealPause + kMaxStealPause) / 2 * (100 - percent) / percent));
+  };
+  simulator_.schedule_event(simulator_.get_time() + draw_run(), [=, this, &host] {
+    start_pauses(host, draw_pause, draw_run, kNoDeadline);
+  });
 }
 
 void SlowHostInjector::inject_slowness(SimulatedHost& host, Slowness slowness, TimePoint end_time) {

@@ -41,6 +41,8 @@ class SlowHostInjector {
   // Like a virtual machine, the host pauses for 15% of the time, unless `mean_pause` is 0.
   void add_node(SimulatedHost& host, Duration mean_pause);
   void add_client(SimulatedHost& host, Duration mean_pause);
+  // Adds pauses of 10 to 60 ms for `percent` of the time, as other tenants of its machine cause.
+  void start_cpu_steal(SimulatedHost& host, double percent);
 
   void inject_slowness(SimulatedHost& host, Slowness slowness, TimePoint end_time);
 

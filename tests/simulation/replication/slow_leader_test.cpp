@@ -36,6 +36,11 @@ class LoadedGroup : public ReplicatedCluster {
     injector_.inject_slowness(get_host(node_id), get_value(parse_slowness(slowness)), kNoDeadline);
   }
 
+  void start_cpu_steal(double percent) {
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+      injector_.start_cpu_steal(get_host(node_id), percent);
+  }
+
   bool wait_for_other_leader(const std::set<NodeId>& node_ids, Duration timeout) {
     for (Duration elapsed = 0s; elapsed < timeout; elapsed += 1ms) {
       simulator.run_for(1ms);
@@ -110,6 +115,38 @@ TEST_P(SlowLeaderTest, SlowLeaderIsReplacedWhicheverFollowerIsSlowToo) {
       EXPECT_TRUE(group.wait_for_other_leader({leader_id, follower_id}, 150ms));
     }
   }
+}
+
+TEST_P(SlowLeaderTest, SlowLeaderIsReplacedAfterThreeOthersWerePaused) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  for (const char* slowness : {"pause:250", "pause:250", "pause:250", "net:100"}) {
+    const NodeId leader_id = group.find_leader();
+    group.slow_down_node(leader_id, slowness);
+    EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 250ms)) << slowness;
+    group.simulator.run_for(500ms);
+  }
+}
+
+TEST_P(SlowLeaderTest, SaturatedLeaderWithASlowNetworkIsReplacedAfterAnotherWasPaused) {
+  LoadedGroup group(GetParam());
+  NodeId leader_id = group.find_leader();
+  group.slow_down_node(leader_id, "pause:250");
+  group.simulator.run_for(1s);
+  ASSERT_NE(std::exchange(leader_id, group.find_leader()), group.find_leader());
+  group.slow_down_node(leader_id, "queue:20");
+  ASSERT_EQ(group.count_elections(500ms), 0);
+  group.slow_down_node(leader_id, "net:150");
+  EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 400ms));
+}
+
+// The leader has about 170 pauses while the elections are counted.
+TEST_P(SlowLeaderTest, RarePausesOfAllNodesCauseFewElections) {
+  LoadedGroup group(GetParam());
+  group.start_cpu_steal(2);
+  group.simulator.run_for(20s);
+  group.start_load();
+  EXPECT_LE(group.count_elections(300s), 15);
 }
 
 TEST_P(SlowLeaderTest, IdleGroupReplacesItsSlowLeaderBeforeAnyWrite) {
@@ -209,6 +246,35 @@ TEST_P(SlowLeaderTest, TwoBusyGroupsOfOneNodeGetDifferentLeadersAndKeepThem) {
   EXPECT_NE(leader_ids.first, leader_ids.second);
   cluster.simulator.run_for(5s);
   EXPECT_EQ(find_leaders(), leader_ids);
+}
+
+// A moved group must not seem busier than those whose averages still include the idle time.
+TEST_P(SlowLeaderTest, TakeoverAfterAStepOfTheLoadCausesNoCascadeOfTransfers) {
+  constexpr int kGroupCount = 2 * kVoterCount;
+  ReplicatedCluster cluster(GetParam(), kGroupCount);
+  cluster.simulator.run_for(16s);
+  const auto write_keys = [&](GroupId group_id) -> Task<void> {
+    for (TimePoint time = cluster.simulator.get_time();; time += 2ms) {
+      co_await cluster.client_host.sleep_until(time);
+      EXPECT_TRUE(is_ok(co_await cluster.insert_async("key", group_id)));
+    }
+  };
+  std::vector<GroupId> other_ids;
+  for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) {
+    if (cluster.find_leader(group_id) != 1) other_ids.push_back(group_id);
+  }
+  const auto sum_terms = [&] {
+    uint64_t sum = 0;
+    for (const GroupId group_id : other_ids) sum += cluster.get_status(2, group_id).term();
+    return sum;
+  };
+  const uint64_t old_sum = sum_terms();
+  TaskScope tasks(cluster.client_host);
+  for (GroupId group_id = 0; group_id < kGroupCount; ++group_id) tasks.spawn(write_keys(group_id));
+  cluster.crash_node(1);
+  cluster.simulator.run_for(4s);
+  // A node that gains a group may hand another over. A cascade moves most groups.
+  EXPECT_LT(sum_terms() - old_sum, kGroupCount / 2 - 1);
 }
 
 }  // namespace
