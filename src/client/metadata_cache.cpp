@@ -16,7 +16,7 @@ MetadataCache::MetadataCache(RpcClient& rpc_client, SessionSet& session_set,
       session_(session),
       options_(options),
       leases_(rpc_client, session_set, cluster_view, session.get_client_id(),
-              std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
+              options.pins_directories, std::bind_front(&MetadataCache::invalidate_inodes, this)) {}
 
 MetadataCache::CachedInode* MetadataCache::find_inode(PartitionId partition_id,
                                                       InodeId inode_id) const {

@@ -25,10 +25,11 @@ Duration get_usable_duration(Duration duration) {
 
 ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set,
                            const ClusterView& cluster_view, uint64_t client_id,
-                           InvalidationHandler invalidate)
+                           bool pins_directories, InvalidationHandler invalidate)
     : runtime_(rpc_client.get_runtime()),
       session_set_(session_set),
       client_id_(client_id),
+      pins_directories_(pins_directories),
       invalidate_(std::move(invalidate)),
       reference_clock_(rpc_client, cluster_view, client_id),
       tasks_(runtime_) {
@@ -61,6 +62,7 @@ bool ReadLeaseSet::record_response(Ticket ticket, const proto::ReadLeaseStatus& 
     session.reference_expiry_time = {ticket.reference_time.clock_id,
                                      ticket.reference_time.time + duration};
     session.renewal_index = ticket.event_index;
+    session.renewal_time = ticket.time;
   }
   renewal_latency_.record_sample(std::min(runtime_.get_time() - ticket.time, kMaxRenewalLatency));
   // Otherwise a recall has overtaken the response, and may be that of its grants.
@@ -72,8 +74,18 @@ TimePoint ReadLeaseSet::get_expiry_time(PartitionId partition_id, EventIndex sta
   if (found == sessions_.end()) return {};
   const Session& session = found->second;
   if (session.renewal_index > start_index) return session.expiry_time;
-  return std::min(session.expiry_time, reference_clock_.convert_to_local_time(
-                                           session.reference_expiry_time, start_index));
+  const auto get_sampled_expiry_time = [&](EventIndex index) {
+    return reference_clock_.convert_to_local_time(session.reference_expiry_time, index);
+  };
+  TimePoint expiry_time = get_sampled_expiry_time(start_index);
+  if (pins_directories_) {
+    // The kernel could have cached the directory for as long, but each change of an entry ends
+    // that.
+    expiry_time = std::max({expiry_time, session.renewal_time + kKernelTimeout,
+                            std::min(get_sampled_expiry_time(kUnconfirmed),
+                                     reference_clock_.get_sample_time() + kKernelTimeout)});
+  }
+  return std::min(session.expiry_time, expiry_time);
 }
 
 Task<void> ReadLeaseSet::confirm_leases(EventIndex start_index) {

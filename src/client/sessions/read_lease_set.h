@@ -21,6 +21,7 @@ inline constexpr EventIndex kUnconfirmed = 0;
 // A client's read leases in each partition: when they expire, and their recalls.
 // The local clock may have stopped during a pause. So an operation that starts at `start_index`
 // uses a directory's lease only after a later renewal, or a later sample of the reference clock.
+// With ClientOptions::pins_directories, an earlier one counts for the length of a kernel's timeout.
 class ReadLeaseSet {
  public:
   // Must discard what is cached of the inode under the partition's lease, or of all without an id.
@@ -35,7 +36,7 @@ class ReadLeaseSet {
   };
 
   ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set, const ClusterView& cluster_view,
-               uint64_t client_id, InvalidationHandler invalidate);
+               uint64_t client_id, bool pins_directories, InvalidationHandler invalidate);
   ~ReadLeaseSet() { session_set_.set_recall_handler(nullptr); }
 
   Ticket prepare_request(PartitionId partition_id, proto::ReadLeaseRequest& request);
@@ -62,6 +63,7 @@ class ReadLeaseSet {
     // The same by the reference clock, and the request that has set it.
     ReferenceClock::Time reference_expiry_time;
     EventIndex renewal_index = 0;
+    TimePoint renewal_time;
     // When the pins of all recalled directories have ended.
     TimePoint release_time;
   };
@@ -74,6 +76,7 @@ class ReadLeaseSet {
   Runtime& runtime_;
   SessionSet& session_set_;
   const uint64_t client_id_;
+  const bool pins_directories_;
   InvalidationHandler invalidate_;
   ReferenceClock reference_clock_;
   LatencyEstimate renewal_latency_{0s};

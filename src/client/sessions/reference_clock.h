@@ -32,6 +32,8 @@ class ReferenceClock {
   // longer than `max_latency`. Concurrent calls share requests.
   Task<void> wait_for_sample(EventIndex start_index, Duration max_latency);
 
+  // Returns the local time at which the last sample was requested.
+  TimePoint get_sample_time() const { return sample_.request_time; }
   // Returns a lower bound of the node's present time.
   Time get_lower_bound() const;
   // Returns the local time at which the node's clock reaches `time`. The result is TimePoint()

@@ -208,6 +208,11 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_wait
   co_return call;
 }
 
+Task<std::string> CallerInspector::read_kernel_stack(pid_t thread_id) {
+  const auto read_stack = [thread_id] { return read_thread_file(thread_id, "stack"); };
+  co_return (co_await run_file_reader(read_stack)).value_or("");
+}
+
 Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
   return file_readers_.run_call([thread_id] {
     std::error_code error;
@@ -255,6 +260,10 @@ bool has_fatal_signal(pid_t thread_id) {
 bool is_exiting(pid_t thread_id) {
   return parse_field(read_thread_file(thread_id, "status"), "\nVmSize:") == 0 &&
          (read_stat_field(thread_id, kFlagsField) & kExitingFlag) != 0;
+}
+
+bool is_dumping_core(pid_t thread_id) {
+  return parse_field(read_thread_file(thread_id, "status"), "\nCoreDumping:") != 0;
 }
 
 pid_t read_process_id(pid_t thread_id) {

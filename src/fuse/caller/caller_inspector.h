@@ -52,6 +52,8 @@ class CallerInspector {
   // call than the request's. `is_waiting` says that the thread waits in a write, which saves the
   // hand-off to another thread.
   Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
+  // Returns /proc/<thread_id>/stack. It is empty while the thread runs, and without CAP_SYS_ADMIN.
+  Task<std::string> read_kernel_stack(pid_t thread_id);
   // Errors: kPermissionDenied if this process cannot inspect the thread.
   Task<Result<void>> verify_caller(pid_t thread_id);
   // Returns the result of `call`, which reads a caller's memory on another thread.
@@ -85,6 +87,7 @@ Failure make_inspection_error(pid_t thread_id);
 bool has_fatal_signal(pid_t thread_id);
 // An exiting thread receives no more signals.
 bool is_exiting(pid_t thread_id);
+bool is_dumping_core(pid_t thread_id);
 // Returns `thread_id` if the thread has ended.
 pid_t read_process_id(pid_t thread_id);
 

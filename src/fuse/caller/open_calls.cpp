@@ -37,4 +37,13 @@ Task<std::optional<uint64_t>> read_open_flags(CallerInspector& inspector, pid_t 
   co_return open_how.front();
 }
 
+Task<bool> is_lookup_of_exclusive_creation(CallerInspector& inspector, pid_t thread_id) {
+  constexpr uint64_t kRequiredFlags = O_CREAT | O_EXCL;
+  const std::optional<uint64_t> flags = co_await read_open_flags(inspector, thread_id);
+  if ((flags.value_or(0) & kRequiredFlags) != kRequiredFlags) co_return false;
+  // The call's path is no proof, because a symbolic link can add the same name as a directory.
+  const std::string stack = co_await inspector.read_kernel_stack(thread_id);
+  co_return stack.find(" fuse_atomic_open+") != std::string::npos;
+}
+
 }  // namespace quorumfs

@@ -9,5 +9,8 @@ namespace quorumfs {
 
 // Returns the flags of the thread's open, with O_TRUNC, which the kernel's request lacks.
 Task<std::optional<uint64_t>> read_open_flags(CallerInspector& inspector, pid_t thread_id);
+// Returns whether the thread's lookup is certainly that of the last component of an open with
+// O_CREAT and O_EXCL, for which the kernel has no dentry.
+Task<bool> is_lookup_of_exclusive_creation(CallerInspector& inspector, pid_t thread_id);
 
 }  // namespace quorumfs

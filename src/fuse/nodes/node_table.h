@@ -9,6 +9,7 @@
 
 #include "client/file_types.h"
 #include "fuse/caller/truncation_filter.h"
+#include "fuse/nodes/creation_predictor.h"
 #include "fuse/nodes/dentry_state.h"
 #include "fuse/nodes/kernel_attributes.h"
 #include "fuse/pages/page_access_queue.h"
@@ -62,6 +63,7 @@ struct MountNode {
   std::string symlink_target;
   KernelAttributes kernel_attributes;
   DentryState dentry;
+  CreationPredictor creation_predictor;
   // See AttributeRefresher::record_inode_lock().
   TimePoint inode_lock_time;
   // Present while the getattr of the open(2) that created the file may still arrive.

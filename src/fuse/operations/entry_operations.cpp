@@ -3,6 +3,7 @@
 
 #include "client/immutable/published_tree_cache.h"
 #include "client/immutable/writer_registry.h"
+#include "fuse/caller/open_calls.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/caller/rename_paths.h"
 #include "fuse/mount_context.h"
@@ -83,6 +84,21 @@ Task<Result<PublishedEntry>> fetch_entry(MountContext& context, fuse_ino_t paren
   co_return PublishedEntry{.attributes = std::move(attributes)};
 }
 
+// Returns whether the kernel follows a negative reply with an exclusive CREATE, for which the
+// partition checks the name.
+Task<bool> precedes_exclusive_creation(KernelRequest& request, fuse_ino_t parent) {
+  MountContext& context = request.get_context();
+  MountNode& directory = *context.nodes.get_node(parent);
+  const FileAttributes& attributes = directory.kernel_attributes.get_latest();
+  const fuse_ctx& caller = request.get_caller();
+  // Without write permission, the kernel would give EACCES instead of EEXIST.
+  if (!directory.creation_predictor.record_lookup(caller.uid) || attributes.is_immutable ||
+      !is_open_certainly_permitted(caller, attributes, O_WRONLY)) {
+    co_return false;
+  }
+  co_return co_await is_lookup_of_exclusive_creation(context.caller_inspector, caller.pid);
+}
+
 KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
   const TimePoint request_time = context.get_time();
@@ -92,6 +108,9 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   if (const auto found = context.stale_opens.find(request.get_caller().pid);
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
     stale_open = context.stale_opens.extract(found);
+  }
+  if (name != kSnapshotDirectoryName && co_await precedes_exclusive_creation(request, parent)) {
+    co_return send_entry(request, {});
   }
   Result<PublishedEntry> fetched = co_await fetch_entry(context, parent, name);
   if (name == kSnapshotDirectoryName &&

@@ -35,13 +35,20 @@ class PendingWriter {
   std::optional<FileHandle> handle_;
 };
 
+// The kernel writes a core dump one page at a time, and no program sees those writes return.
+bool is_core_dump(const KernelRequest& request, int flags) {
+  constexpr int kCoreDumpFlags = O_CREAT | O_EXCL | O_NOFOLLOW;
+  return (flags & kCoreDumpFlags) == kCoreDumpFlags && is_dumping_core(request.get_caller().pid);
+}
+
 // A write that a frozen or published file refuses must fail at once.
-bool may_buffer_writes(const MountContext& context, const MountNode& node) {
+bool may_buffer_writes(const KernelRequest& request, const MountNode& node, int flags) {
+  const MountContext& context = request.get_context();
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
   if (attributes.has_final_contents()) return false;
   if (attributes.is_write_once)
     return context.client.get_writer_registry().is_registered(node.handle);
-  return context.options.is_writeback || node.is_buffered;
+  return context.options.is_writeback || node.is_buffered || is_core_dump(request, flags);
 }
 
 // Sets the fields of `file` for the reply that the caller sends next.
@@ -67,7 +74,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     ++node->writer_count;
     context.client.prepare_for_writes();
   }
-  if (is_writable(file.flags) && may_buffer_writes(context, *node) &&
+  if (is_writable(file.flags) && may_buffer_writes(request, *node, file.flags) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
     open_file.write_buffer = node->write_buffer.lock();
     // A failure is final only for the handles that were open when it happened.
@@ -78,7 +85,8 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
             context.client.get_writer_registry().record_failed_write(handle);
             context.failed_write_log.record_failure(origin, error);
           });
-      if (attributes.is_write_once) open_file.write_buffer->enable_commit_delay();
+      if (attributes.is_write_once || is_core_dump(request, file.flags))
+        open_file.write_buffer->enable_commit_delay();
     }
   }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
@@ -176,20 +184,6 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   co_return Result<void>{};
 }
 
-// Supplementary groups are unknown here, so this may refuse what the kernel would permit.
-bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
-  if (caller.uid == 0) return true;
-  uint32_t granted_bits = file.mode >> 3;
-  if (caller.uid == file.uid) {
-    granted_bits = file.mode >> 6;
-  } else if (caller.gid != file.gid) {
-    granted_bits &= file.mode;
-  }
-  const uint32_t required_bits =
-      (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
-  return (granted_bits & required_bits) == required_bits;
-}
-
 // Opens a file that another client created after the kernel's lookup. The kernel checks no
 // permissions on the result of a create; kFileGone makes it resolve the path again, and check them.
 Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId directory_id,
@@ -268,6 +262,10 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   add_open_file(request, node, file, writer, std::move(watch), mount_reference);
   node->may_be_temporary = (file.flags & O_TMPFILE) == O_TMPFILE;
   node->creator_thread_id = request.get_caller().pid;
+  if (file.flags & O_EXCL) {
+    context.nodes.get_node(parent)->creation_predictor.record_exclusive_creation(
+        request.get_caller().uid);
+  }
   fuse_reply_create(request.get_raw_request(), &entry, &file);
   co_return Result<void>{};
 }
@@ -356,6 +354,19 @@ void dispatch_close(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
 }
 
 }  // namespace
+
+bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
+  if (caller.uid == 0) return true;
+  uint32_t granted_bits = file.mode >> 3;
+  if (caller.uid == file.uid) {
+    granted_bits = file.mode >> 6;
+  } else if (caller.gid != file.gid) {
+    granted_bits &= file.mode;
+  }
+  const uint32_t required_bits =
+      (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
+  return (granted_bits & required_bits) == required_bits;
+}
 
 void register_open_operations(fuse_lowlevel_ops& operations) {
   operations.open = dispatch_open;

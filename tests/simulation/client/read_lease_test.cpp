@@ -367,5 +367,22 @@ TEST_F(ReadLeaseTest, OnlyTheFirstRenameWaitsUntilAKernelHasDroppedItsEntry) {
   }
 }
 
+TEST_F(ReadLeaseTest, MountReusesAConfirmationOnlyWithinTheKernelsTimeout) {
+  directory = get_value(run(*second, create_directories(*second, "a"))).handle;
+  const std::unique_ptr<Client> mount = cluster.connect_client("mount", {.pins_directories = true});
+  locate_leader(*mount, directory.inode_id);
+  simulator.run_for(3s);
+  get_value(run(*mount, mount->get_attributes(directory)));
+  for (int index = 0; index < 3; ++index) {
+    simulator.run_for(20ms);
+    get_value(run(*mount, mount->get_attributes(directory)));
+    ASSERT_GT(elapsed, 0s);
+    const TimePoint end_time = simulator.get_time() + 20ms;
+    simulator.run_for(2ms);
+    EXPECT_LE(get_value(run(*mount, mount->get_attributes(directory))).lease_expiry, end_time);
+    EXPECT_EQ(elapsed, 0s);
+  }
+}
+
 }  // namespace
 }  // namespace quorumfs
