@@ -21,3 +21,8 @@ explicit offset. Clearing `FUSE_ASYNC_DIO` [was tried](../decisions/mount-caller
 **A write that is still missed.** `test_direct_io_uring_writes_at_the_file_offset_in_a_process_with_aio` once ended with the second write in place of the first.
 A finished entry with the same descriptor, buffer and offset gives that result every time, and an earlier test leaves such an entry. The tests now clear it.
 Ignoring idle rings would narrow the case, but a finished entry of the same ring cannot be told from one in progress.
+
+**A finished entry hid a readable one.** After one transfer at the explicit offset 0, three writes at -1 overwrote each other, and three reads returned the same byte. No entry was reused.
+Any matching entry with an explicit offset had won. Now the entry that its ring has consumed last wins, and idle rings count as oldest.
+Refusing whenever both match was rejected: a program that falls back to explicit offsets, or has used -1 on a socket with that descriptor number, would keep failing.
+`test_finished_entry_does_not_hide_a_later_one` failed before in all four cases.

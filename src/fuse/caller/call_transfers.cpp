@@ -15,30 +15,55 @@ constexpr uint64_t kMaxControlBlockCount = 65536;
 constexpr std::string_view kAioMappingPrefix = "/[aio]";
 constexpr std::string_view kRingMappingName = "anon_inode:[io_uring]";
 
-std::vector<io_uring_sqe> read_submission_entries(pid_t thread_id) {
-  std::vector<io_uring_sqe> entries;
-  for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
-    if (mapping.path != kRingMappingName || mapping.file_offset != IORING_OFF_SQES) continue;
-    std::ranges::copy(
-        read_array<io_uring_sqe>(thread_id, mapping.begin,
-                                 (mapping.end - mapping.begin) / sizeof(io_uring_sqe)),
-        std::back_inserter(entries));
-  }
-  return entries;
-}
+struct RingState {
+  uint32_t entry_count = 1;
+  uint32_t consumed_count = 0;
+  // The ring has posted as many completions as it has consumed entries.
+  bool is_idle = false;
+};
 
-// Returns whether the ring at `address` has posted as many completions as it has consumed entries.
-bool is_ring_idle(pid_t thread_id, uint64_t address) {
+RingState read_ring_state(pid_t thread_id, uint64_t address) {
   // The offsets of these counters are the same in every ring of a kernel.
   static const std::optional<io_uring_params> layout = [] {
     io_uring_params parameters{};
     const Descriptor ring(static_cast<int>(syscall(SYS_io_uring_setup, 1, &parameters)));
     return ring.get_number() >= 0 ? std::optional(parameters) : std::nullopt;
   }();
-  if (!layout) return false;
-  const auto completion_count = read_array<uint32_t>(thread_id, address + layout->cq_off.tail, 1);
-  return !completion_count.empty() &&
-         completion_count == read_array<uint32_t>(thread_id, address + layout->sq_off.head, 1);
+  if (!layout) return {};
+  const size_t word_count = layout->cq_off.cqes / sizeof(uint32_t);
+  const std::vector<uint32_t> words = read_array<uint32_t>(thread_id, address, word_count);
+  if (words.size() < word_count) return {};
+  const auto get_word = [&](uint32_t offset) { return words[offset / sizeof(uint32_t)]; };
+  return {.entry_count = std::max(get_word(layout->sq_off.ring_entries), 1U),
+          .consumed_count = get_word(layout->sq_off.head),
+          .is_idle = get_word(layout->cq_off.tail) == get_word(layout->sq_off.head)};
+}
+
+// Calls visit(entry, age) for each submission entry of the thread's process. See Transfer::age.
+template <typename Visit>
+void visit_submission_entries(pid_t thread_id, Visit visit) {
+  std::vector<SharedMapping> mappings = read_shared_mappings(thread_id);
+  std::erase_if(mappings,
+                [](const SharedMapping& mapping) { return mapping.path != kRingMappingName; });
+  std::map<uint64_t, RingState> rings_by_inode_id;
+  for (const SharedMapping& mapping : mappings) {
+    if (mapping.file_offset != IORING_OFF_SQ_RING) continue;
+    rings_by_inode_id[mapping.inode_id] = read_ring_state(thread_id, mapping.begin);
+  }
+  for (const SharedMapping& mapping : mappings) {
+    if (mapping.file_offset != IORING_OFF_SQES) continue;
+    const RingState& ring = rings_by_inode_id[mapping.inode_id];
+    const size_t length = mapping.end - mapping.begin;
+    const auto entries =
+        read_array<io_uring_sqe>(thread_id, mapping.begin, length / sizeof(io_uring_sqe));
+    // IORING_SETUP_SQE128.
+    const size_t stride =
+        std::cmp_greater(length, getpagesize()) && entries.size() > ring.entry_count ? 2 : 1;
+    for (uint32_t index = 0; index * stride < entries.size(); ++index) {
+      const uint64_t age = (ring.consumed_count - 1 - index) % ring.entry_count;
+      visit(entries[index * stride], ring.is_idle ? age + UINT32_MAX : age);
+    }
+  }
 }
 
 // Reads an array of pointers or of size_t.
@@ -89,17 +114,18 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
           : std::array{IORING_OP_WRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED};
   std::vector<Transfer> transfers;
   const bool is_32_bit = is_32_bit_program(thread_id);
-  for (const io_uring_sqe& entry : read_submission_entries(thread_id)) {
+  visit_submission_entries(thread_id, [&](const io_uring_sqe& entry, uint64_t age) {
     const bool is_vectored = entry.opcode == vectored_opcode;
-    if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) continue;
+    if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) return;
     transfers.push_back({.address = entry.addr,
                          .count = entry.len,
                          .is_vectored = is_vectored,
                          .offset = entry.off,
                          .flags = static_cast<uint32_t>(entry.rw_flags),
-                         .is_32_bit = is_32_bit});
+                         .is_32_bit = is_32_bit,
+                         .age = age});
     if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
-  }
+  });
   return transfers;
 }
 
@@ -119,7 +145,7 @@ bool may_have_unfinished_ring_entry(pid_t thread_id) {
   bool has_mapped_ring = false;
   for (const SharedMapping& mapping : read_shared_mappings(thread_id)) {
     if (mapping.path != kRingMappingName || mapping.file_offset != IORING_OFF_SQ_RING) continue;
-    if (!is_ring_idle(thread_id, mapping.begin)) return true;
+    if (!read_ring_state(thread_id, mapping.begin).is_idle) return true;
     has_mapped_ring = true;
   }
   // IORING_SETUP_NO_MMAP.

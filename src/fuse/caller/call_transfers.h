@@ -24,6 +24,9 @@ struct Transfer {
   // RWF_*.
   uint32_t flags = 0;
   bool is_32_bit = false;
+  // For io_uring, the number of entries that its ring has consumed since. Those of an idle ring
+  // are older than all others.
+  uint64_t age = 0;
 };
 
 enum class TransferDirection { kRead, kWrite };

@@ -112,6 +112,17 @@ bool may_be_ring_transfer_at_file_offset(const SystemCall& call, const TransferR
   });
 }
 
+bool starts_at_file_offset(pid_t thread_id, const Transfer& transfer,
+                           const TransferRequest& request) {
+  return transfer.descriptor && transfer.offset == Transfer::kFileOffset &&
+         read_descriptor_state(thread_id, *transfer.descriptor).offset == request.offset;
+}
+
+// Of two entries that match a request, the older one is probably finished.
+void remove_older_transfers(const Transfer& match, std::vector<Transfer>& transfers) {
+  std::erase_if(transfers, [&](const Transfer& transfer) { return transfer.age >= match.age; });
+}
+
 Result<void> check_ring_advances_offset(const TransferRequest& request) {
   if (!takes_asynchronous_path(request)) return {};
   return make_error(
@@ -192,6 +203,12 @@ Result<std::optional<WriteMatch>> match_ring_entries(const SystemCall& call,
     if (transfer.offset == Transfer::kFileOffset) file_offset_transfers.push_back(transfer);
     return transfer.offset == Transfer::kFileOffset;
   });
+  for (const Transfer& transfer : file_offset_transfers) {
+    if ((!transfer.descriptor || starts_at_file_offset(thread_id, transfer, write)) &&
+        match_transfer(thread_id, transfer, write)) {
+      remove_older_transfers(transfer, transfers);
+    }
+  }
   if (const auto match = match_transfers(thread_id, transfers, write)) return match;
   const auto match = match_transfers(thread_id, file_offset_transfers, write);
   if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
@@ -261,12 +278,14 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
   if (!call.is_running_io_uring() && !may_have_unfinished_ring_entry(thread_id)) return {};
   std::vector<Transfer> transfers = read_ring_transfers(thread_id, TransferDirection::kRead);
   filter_by_inode(thread_id, read.inode_id, transfers);
+  bool may_use_file_offset = false;
+  for (const Transfer& transfer : std::vector(transfers)) {
+    if (!starts_at_file_offset(thread_id, transfer, read)) continue;
+    may_use_file_offset = true;
+    remove_older_transfers(transfer, transfers);
+  }
   if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0) return {};
-  const auto uses_file_offset = [&](const Transfer& transfer) {
-    return transfer.descriptor && transfer.offset == Transfer::kFileOffset &&
-           read_descriptor_state(thread_id, *transfer.descriptor).offset == read.offset;
-  };
-  if (std::ranges::any_of(transfers, uses_file_offset)) return check_ring_advances_offset(read);
+  if (may_use_file_offset) return check_ring_advances_offset(read);
   if (!read.is_at_unadvanced_offset) return {};
   // An AIO read matches no transfer either, and another thread's ring can be busy meanwhile.
   const bool may_be_aio = !call.is_running_io_uring() && (read.file_flags & O_DIRECT) != 0 &&

@@ -85,7 +85,7 @@ std::vector<SharedMapping> read_shared_mappings(pid_t thread_id) {
     std::string field;
     std::istringstream stream(line);
     stream >> std::hex >> mapping.begin >> separator >> mapping.end >> field >>
-        mapping.file_offset >> field >> field >> std::ws;
+        mapping.file_offset >> field >> std::dec >> mapping.inode_id >> std::ws;
     std::getline(stream, mapping.path);
   }
   return mappings;

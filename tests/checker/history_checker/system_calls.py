@@ -194,17 +194,18 @@ def start_aio(
 
 
 class _Ring:
-    """An io_uring instance with one submission entry."""
+    """An io_uring instance with one request in progress at a time."""
 
-    def __init__(self) -> None:
+    def __init__(self, entry_count: int = 1) -> None:
         parameters = ctypes.create_string_buffer(120)
-        self._descriptor = _call_kernel(_IO_URING_SETUP, 1, ctypes.addressof(parameters))
+        self._descriptor = _call_kernel(_IO_URING_SETUP, entry_count, ctypes.addressof(parameters))
         (
-            self._completion_entry_count, self._submission_tail_offset,
+            self._completion_entry_count, self._submission_tail_offset, index_array_offset,
             self._completion_head_offset, self._completion_tail_offset, self._completions_offset,
-        ) = struct.unpack_from("4xI36xI32xII12xI", parameters)
+        ) = struct.unpack_from("4xI36xI16xI12xII12xI", parameters)
         self._rings = mmap.mmap(self._descriptor, mmap.PAGESIZE)
-        self._entry = mmap.mmap(self._descriptor, 64, offset=_IORING_OFF_SQES)
+        struct.pack_into(f"{entry_count}I", self._rings, index_array_offset, *range(entry_count))
+        self._entries = mmap.mmap(self._descriptor, 64 * entry_count, offset=_IORING_OFF_SQES)
         self._request_count = 0
 
     def run_request(
@@ -227,7 +228,8 @@ class _Ring:
         ))
 
     def submit_entry(self, entry: bytes) -> None:
-        self._entry[:] = entry
+        offset = 64 * self._request_count % len(self._entries)
+        self._entries[offset:offset + 64] = entry
         self._request_count += 1
         struct.pack_into("I", self._rings, self._submission_tail_offset, self._request_count)
         _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, 0, 0, 0)

@@ -197,7 +197,7 @@ def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
 
 
 def clear_entry(ring):
-    ring._entry[:] = bytes(64)
+    ring._entries[:] = bytes(64)
 
 
 def issue_before_inspection(cluster, descriptor, offset, flags, after_submission, data=b"ring",
@@ -455,6 +455,26 @@ def test_io_uring_at_the_file_offset_is_refused(paths):
         for data in (b"e", b"f"):
             system_calls.write_with_io_uring(descriptor, data, -1)
     assert paths[1].read_bytes() == b"abcdef"
+
+
+@requires_io_uring
+@pytest.mark.parametrize("opcode", [system_calls._IORING_OP_READ, system_calls._IORING_OP_WRITE],
+                         ids=["read", "write"])
+@pytest.mark.parametrize("ring_count", [1, 2])
+def test_finished_entry_does_not_hide_a_later_one(paths, opcode, ring_count):
+    def alternate_offsets():
+        rings = [system_calls._Ring(entry_count=4) for _ in range(ring_count)]
+        buffer = ctypes.create_string_buffer(2)
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            # The entries wrap around the end of the ring.
+            for _ in range(4):
+                assert rings[0].run_request(opcode, descriptor, buffer, 0) == 2
+                for _ in range(2):
+                    with expect_errno(errno.EOPNOTSUPP):
+                        rings[-1].run_request(opcode, descriptor, buffer, -1)
+
+    paths[1].write_bytes(b"0123")
+    join_processes(start_process(alternate_offsets))
 
 
 def test_execve_with_a_write_in_progress_does_not_block_the_mount(start_cluster):
