@@ -95,6 +95,7 @@ Measurements and prototypes, including those that failed.
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)
+- [The night at full size](experiments/full-size-night.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
 - [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)

@@ -2,9 +2,7 @@
 
 import contextlib
 import json
-import tempfile
 import time
-from pathlib import Path
 
 from fleet.barriers import BarrierServer
 from fleet.host_steps import (BENCH_EXIT_TIMEOUT_SECONDS, BENCH_SETUP_TIMEOUT_SECONDS, NIGHT_ROOT,
@@ -96,7 +94,7 @@ def supervise_load(local_host: LocalHost, server: BarrierServer, result: StepRes
     injector = BenchProcess(
         local_host, "slow", "night", "--slow-percent", 1, "--duration", phase.get_duration(),
         "--rate", 0.01, "--clients", 1, "--warmup", 0, "--root", "/slow", "--directories", 1,
-        "--wait-for-start")
+        "--slow-min-ms", 3, "--wait-for-start")
     with contextlib.closing(injector):
         injector.wait_until_ready(BENCH_SETUP_TIMEOUT_SECONDS)
         start_load()
@@ -160,16 +158,8 @@ def merge_reports(local_host: LocalHost, result: StepResult) -> None:
     reports = [record.values.pop("reports", {}) for record in result.records.values()]
     for name in sorted({name for host_reports in reports for name in host_reports}):
         phases = result.plan.get_phases(result.step) if name in ("load", "mounts") else []
-        with tempfile.TemporaryDirectory(dir=local_host.directory) as directory:
-            for index, host_reports in enumerate(reports):
-                if name in host_reports:
-                    Path(directory, str(index)).write_text(host_reports[name])
-            # The exit status is 1 after a verification failure.
-            text = local_host.run_quorumfs(
-                "bench", "merge", "--json", *Path(directory).iterdir(),
-                *(f"--phase={phase.name}:{phase.begin_second}:{phase.end_second}"
-                  for phase in phases), check=False)
-        result.reports[name] = json.loads(text)
+        result.reports[name] = local_host.merge_reports(
+            [host_reports[name] for host_reports in reports if name in host_reports], phases)
         for interval in result.reports[name]["intervals"]:
             for statistics in interval["operations"].values():
                 del statistics["latency"]["buckets"], statistics["error_latency"]["buckets"]

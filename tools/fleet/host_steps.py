@@ -7,6 +7,7 @@ import shutil
 import threading
 import time
 from pathlib import Path
+from typing import Any
 
 from fleet.barriers import BarrierClient, Release, compute_step_id
 from fleet.local_host import BenchProcess, LocalHost, get_last_line
@@ -58,12 +59,15 @@ def get_cleanup_arguments(local_host: LocalHost, names: list[str]) -> list[objec
             "--writer-clients", math.ceil(writer_count / WRITERS_PER_CLIENT)]
 
 
-def summarize_writes(report_text: str) -> dict[str, int]:
+def summarize_writes(local_host: LocalHost, step: str, report_text: str) -> dict[str, Any]:
     """Return the figures that distinguish this generator, which the merged report lacks."""
     summary = json.loads(report_text)["summary"].get("night", {})
     writes = summary.get("operations", {}).get("write", {"errors": {}, "latency": {"p99_us": 0}})
     writes["errors"].pop("file_gone", None)
-    return {"failure_count": sum(writes["errors"].values()), "p99_us": writes["latency"]["p99_us"]}
+    phases = local_host.merge_reports([report_text], local_host.plan.get_phases(step))["summary"]
+    return {"failure_count": sum(writes["errors"].values()), "p99_us": writes["latency"]["p99_us"],
+            "phase_p99_us": {name: phase["operations"]["write"]["latency"]["p99_us"]
+                             for name, phase in phases.items() if "write" in phase["operations"]}}
 
 
 def run_load(local_host: LocalHost, client: BarrierClient, step: str, release: Release) -> None:
@@ -107,7 +111,7 @@ def run_load(local_host: LocalHost, client: BarrierClient, step: str, release: R
                 problems.append(str(error))
     for problem in problems:
         client.send_message(problem=problem)
-    write_summary = summarize_writes(reports["load"]) if "load" in reports else {}
+    write_summary = summarize_writes(local_host, step, reports["load"]) if "load" in reports else {}
     client.send_message(values={"reports": reports, **write_summary})
 
 

@@ -1,16 +1,19 @@
 """The files and quorumfs processes of this host."""
 
 import contextlib
+import json
 import os
 import select
 import shutil
 import signal
 import subprocess
+import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from fleet.plan import NODE_ROLES, FleetError, Host, Plan
+from fleet.plan import NODE_ROLES, FleetError, Host, Phase, Plan
+from fleet.results import Report
 
 # The time that a bench process gets to write its report after SIGTERM.
 TERMINATION_TIMEOUT_SECONDS = 25
@@ -73,12 +76,24 @@ class LocalHost:
     def write_configuration(self) -> None:
         hosts_path = self.directory / "nodes.txt"
         hosts_path.write_text("".join(
-            f"{host.address}:{host.port} name={host.name} roles={host.role}\n"
+            f"{host.address}:{host.port} name={host.name} roles={host.role}"
+            + (f" rack={host.rack}\n" if host.rack else "\n")
             for host in self.plan.get_hosts(*NODE_ROLES)))
         settings = ("allow_fault_injection=true", *self.plan.settings)
         self.run_quorumfs("cluster", "init", hosts_path, self.directory / "site", "--metrics",
                           "--directory", self.directory / "node",
                           *(f"--set={setting}" for setting in settings))
+
+    def merge_reports(self, report_texts: list[str], phases: list[Phase]) -> Report:
+        """Return one report with a summary of each of the `phases`."""
+        with tempfile.TemporaryDirectory(dir=self.directory) as directory:
+            for index, report_text in enumerate(report_texts):
+                Path(directory, str(index)).write_text(report_text)
+            # The exit status is 1 after a verification failure.
+            return dict(json.loads(self.run_quorumfs(
+                "bench", "merge", "--json", *Path(directory).iterdir(),
+                *(f"--phase={phase.name}:{phase.begin_second}:{phase.end_second}"
+                  for phase in phases), check=False)))
 
     def start_node(self) -> None:
         """Start a node that outlives this process."""

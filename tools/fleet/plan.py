@@ -24,6 +24,7 @@ class Host(NamedTuple):
     role: str
     address: str
     port: int
+    rack: str = ""
 
 
 class Phase(NamedTuple):
@@ -42,7 +43,7 @@ def parse_host(line: str) -> Host:
     address, _, port = endpoint.partition(":")
     values = {key: value for key, _, value in (field.partition("=") for field in fields)}
     host = Host(values.pop("name", address), values.pop("roles", ""), address,
-                int(port or DEFAULT_PORT))
+                int(port or DEFAULT_PORT), values.pop("rack", ""))
     # The name becomes that of a directory, which a setup deletes.
     is_valid_name = re.fullmatch(r"\w[\w.-]*", host.name)
     if values or host.role not in MIN_HOST_COUNTS or not is_valid_name or not 0 < host.port < 65535:
@@ -58,7 +59,7 @@ def read_hosts(path: Path) -> tuple[Host, ...]:
         try:
             host = parse_host(text)
         except ValueError:
-            raise FleetError(f"{path}:{line_number}: expected HOST[:PORT] [name=NAME] "
+            raise FleetError(f"{path}:{line_number}: expected HOST[:PORT] [name=NAME] [rack=RACK] "
                              f"roles={'|'.join(MIN_HOST_COUNTS)}, actual {text!r}") from None
         if hosts.setdefault(host.name, host) is not host:
             raise FleetError(f"{path}:{line_number}: an earlier line has the name {host.name}")

@@ -1,7 +1,7 @@
 """The summary of one step, as Markdown."""
 
 from collections import Counter
-from statistics import fmean
+from statistics import fmean, median
 from typing import Iterable, Sequence
 
 from fleet.plan import NODE_ROLES, Phase
@@ -26,9 +26,18 @@ def format_counts(counts: Counter[str]) -> str:
     return ", ".join(f"{count:,} {name}" for name, count in counts.most_common()) or "0"
 
 
-def format_busy_percent(result: StepResult, role: str, phase: Phase) -> str:
-    rates = result.compute_rates(role, "busy_seconds", phase).values()
-    return f"{100 * fmean(rates):.0f} ({100 * max(rates):.0f})" if rates else "-"
+def format_percentages(result: StepResult, key: str, phase: Phase) -> str:
+    """Return each role's mean and maximum rate of `key`, which counts seconds."""
+    role_rates = [result.compute_rates(role, key, phase).values()
+                  for role in (*NODE_ROLES, "generator")]
+    return ", ".join(f"{100 * fmean(rates):.0f} ({100 * max(rates):.0f})" if rates else "-"
+                     for rates in role_rates)
+
+
+def format_generator_latency(result: StepResult, phase: Phase) -> str:
+    values = [p99_us / 1e3 for record in result.records.values()
+              if (p99_us := record.values.get("phase_p99_us", {}).get(phase.name))]
+    return f"{median(values):.0f} ({max(values):.0f})" if values else "-"
 
 
 def compute_metadata_load(result: StepResult, phase: Phase) -> tuple[float, float]:
@@ -44,11 +53,11 @@ def format_phase_row(result: StepResult, phase: Phase) -> list[str]:
     election_rates = result.compute_rates("metadata", "raft_leaderships_total", phase).values()
     return [phase.name, f"{phase.rate:,.0f}", f"{result.get_goodput(phase):,.0f}",
             format_latency("write", "p50_us", "p99_us", "p999_us"),
+            format_generator_latency(result, phase),
             f"{1e3 * result.get_max_call_seconds(phase):.0f}",
             format_counts(result.count_errors(WRITE_OPERATIONS, phase)),
             format_latency("tail", "p99_us"), format_latency("start_delay", "p99_us"),
-            ", ".join(format_busy_percent(result, role, phase)
-                      for role in (*NODE_ROLES, "generator")),
+            *(format_percentages(result, key, phase) for key in ("busy_seconds", "steal_seconds")),
             "{:.1f}, {:.2f}".format(*compute_metadata_load(result, phase)),
             f"{sum(election_rates) * phase.get_duration():.0f}"]
 
@@ -131,10 +140,10 @@ def format_summary(result: StepResult) -> str:
     lines = [f"## {result.step}: {result.end_time - result.begin_time:.0f} s"]
     items = [f"**Failed:** {result.error}"] if result.error else []
     if "load" in result.reports:
-        header = ["Phase", "Offered/s", "Acknowledged/s", "p50 / p99 / p99.9 ms", "Slowest call ms",
-                  "Failed", "Tail p99 ms", "Start delay p99 ms",
-                  "Busy % (max): storage, metadata, generator", "Metadata cores, max / mean",
-                  "Elections"]
+        header = ["Phase", "Offered/s", "Acknowledged/s", "p50 / p99 / p99.9 ms",
+                  "Median generator's p99 ms (max)", "Slowest call ms", "Failed", "Tail p99 ms",
+                  "Start delay p99 ms", "Busy % (max): storage, metadata, generator",
+                  "Steal % (max)", "Metadata cores, max / mean", "Elections"]
         lines += format_table([header, *(format_phase_row(result, phase)
                                          for phase in result.plan.get_phases(result.step))])
         items += describe_load(result)
