@@ -23,8 +23,7 @@ from fleet.local_host import LocalHost
 from fleet.plan import TARGET_PEAK_PERCENT, FleetError, Plan, read_hosts
 from fleet.results import load_run, save_result
 from fleet.summary import format_summary
-from fleet.targets import FINAL_LOSS_COUNT
-from report_fleet import write_report
+from fleet.targets import FINAL_LOSS_COUNT, format_targets
 
 STEPS = ("prepare", "setup", "night", "ramp", "backfill", "verify", "stop")
 
@@ -110,7 +109,7 @@ def coordinate_step(local_host: LocalHost, step: str, output_directory: Path) ->
         names = [name for name in result.segment_names if name not in result.down_names]
         print("After the backfill, cut the power of:", *names[:FINAL_LOSS_COUNT], flush=True)
     if step == "verify":
-        write_report(load_run(output_directory), output_directory)
+        print(format_targets(load_run(output_directory), None), flush=True)
     return result.count_verification_failures() == 0
 
 

@@ -21,7 +21,8 @@ SAMPLED_METRICS = (
     "process_cpu_seconds_total", "process_resident_memory_bytes", "process_open_fds",
     "rpc_expired_requests_total", "storage_used_bytes", "storage_shard_writes_total",
     "raft_leaders", "raft_leaderships_total", "raft_proposals_total", "backfill_debt_bytes",
-    "backfill_oldest_age_seconds", "repair_oldest_age_seconds")
+    "backfill_oldest_age_seconds", "repair_oldest_age_seconds", "rpc_requests_total",
+    "rpc_connections")
 
 
 def fetch_metrics(host: Host) -> Sample:
