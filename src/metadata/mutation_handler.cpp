@@ -283,7 +283,7 @@ void MutationHandler::complete_command(proto::PartitionCommand& command,
   const proto::MutationRequest& mutation = command.mutation();
   command.set_time_ns(runtime_.get_wall_time_ns());
   if (mutation.has_create_inode()) {
-    command.set_inode_partition_id(choose_inode_partition(mutation.create_inode().mode()));
+    command.set_inode_partition_id(choose_inode_partition(mutation));
   }
   const proto::ClusterMap& map = *cluster_view_.get_map();
   command.set_lacks_space(
@@ -317,13 +317,15 @@ Result<void> MutationHandler::refuse_dead_commit(const proto::MutationRequest& r
                     handle.generation, handle.inode_id);
 }
 
-PartitionId MutationHandler::choose_inode_partition(uint32_t mode) {
+PartitionId MutationHandler::choose_inode_partition(const proto::MutationRequest& request) {
+  const uint32_t mode = request.create_inode().mode();
   if (S_ISDIR(mode)) {
     return next_directory_index_++ % cluster_view_.get_map()->partition_count();
   }
   PartitionLeader* leader = partition_.find_leader();
   if (leader == nullptr || !S_ISREG(mode)) return partition_id_;
-  const PartitionId chosen_id = leader->get_spill_policy().choose_partition();
+  const PartitionId chosen_id =
+      leader->get_spill_policy().choose_partition(request.session().client_id());
   if (chosen_id != partition_id_) spill_counter_.Increment();
   return chosen_id;
 }

@@ -53,7 +53,7 @@ class MutationHandler {
                                             Deadline deadline);
   // Returns an error if this replica alone proves that to be the result of the commit.
   Result<void> refuse_dead_commit(const proto::MutationRequest& request) const;
-  PartitionId choose_inode_partition(uint32_t mode);
+  PartitionId choose_inode_partition(const proto::MutationRequest& request);
   void count_result(const proto::MutationRequest& request,
                     const Result<proto::MutationResponse>& result);
 

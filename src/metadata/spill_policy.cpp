@@ -17,6 +17,11 @@ constexpr double kToleratedImbalance = 1.25;
 constexpr double kFractionGain = 0.4;
 // A spilled file costs its directory's partition four more log entries (create and unlink).
 constexpr uint64_t kMinCommitsPerFile = 5;
+// A burst begins when this many clients have created files in one interval.
+constexpr size_t kBurstClientCount = 64;
+// A token per spilled file, so that files with few commits are not spilled for long.
+constexpr uint64_t kMaxBurstTokenCount = 16384;
+constexpr double kBurstTokensPerSecond = 64;
 
 }  // namespace
 
@@ -27,7 +32,8 @@ SpillPolicy::SpillPolicy(Runtime& runtime, Partition& partition, GroupClient& gr
       group_client_(group_client),
       cluster_view_(cluster_view),
       partition_id_(partition.get_tables().partition_id),
-      commit_rate_threshold_(commit_rate_threshold) {}
+      commit_rate_threshold_(commit_rate_threshold),
+      burst_limiter_(kBurstTokensPerSecond, kMaxBurstTokenCount) {}
 
 Task<void> SpillPolicy::track_load() {
   double target_rate = commit_rate_threshold_;
@@ -40,6 +46,7 @@ Task<void> SpillPolicy::track_load() {
     const uint64_t file_count =
         partition_.get_tables().header.next_inode_counter() - start_inode_counter;
     commit_rate_ = commit_count / to_seconds(runtime_.get_time() - start_time);
+    creating_client_ids_.clear();
 
     if (commit_rate_threshold_ == 0 || commit_count < kMinCommitsPerFile * file_count) {
       spill_fraction_ = 0;
@@ -86,13 +93,23 @@ Task<double> SpillPolicy::sample_other_partitions() {
   co_return sampled_ids.empty() ? commit_rate_ : total_rate / sampled_ids.size();
 }
 
-PartitionId SpillPolicy::choose_partition() {
+bool SpillPolicy::try_acquire_burst_token(uint64_t client_id) {
+  if (creating_client_ids_.size() < kBurstClientCount) {
+    creating_client_ids_.insert(client_id);
+    return false;
+  }
+  return commit_rate_threshold_ > 0 && burst_limiter_.try_acquire_token(runtime_.get_time());
+}
+
+PartitionId SpillPolicy::choose_partition(uint64_t client_id) {
   constexpr uint64_t kResolution = 1024;
   if (spill_fraction_ > 0 && !target_ids_.empty() &&
       runtime_.get_random_below(kResolution) < spill_fraction_ * kResolution) {
     return target_ids_[runtime_.get_random_below(target_ids_.size())];
   }
-  return partition_id_;
+  return try_acquire_burst_token(client_id)
+             ? runtime_.get_random_below(cluster_view_.get_map()->partition_count())
+             : partition_id_;
 }
 
 }  // namespace quorumfs

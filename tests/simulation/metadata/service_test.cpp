@@ -362,7 +362,7 @@ TEST_F(SpillTest, PartitionsThatStopAnsweringAreNoLongerTargets) {
       get_value(mutate(make_append(file, make_extent(1))));
     }
     int spill_count = 0;
-    for (int i = 0; i < 100; ++i) spill_count += policy.choose_partition() != 0;
+    for (int i = 0; i < 100; ++i) spill_count += policy.choose_partition(sampler.client_id) != 0;
     return spill_count;
   };
   ASSERT_GT(count_spills_after(3s), 50);
@@ -370,6 +370,17 @@ TEST_F(SpillTest, PartitionsThatStopAnsweringAreNoLongerTargets) {
     simulator.block_link(sampler.host.get_name(), get_host(node_id).get_name());
   }
   EXPECT_EQ(count_spills_after(1500ms), 0);
+}
+
+TEST_F(SpillTest, FilesThatManyClientsCreateAtOnceSpreadBeforeTheirFirstCommit) {
+  constexpr int kClientCount = 400;
+  std::vector<int> file_counts(kPartitionCount);
+  for (int i = 0; i < kClientCount; ++i) {
+    const auto response = mutate(make_create(kRootInodeId, fmt::format("{}.log", i)), i);
+    ++file_counts[get_inode_partition(get_value(response).attributes().inode_id())];
+  }
+  for (const int file_count : file_counts) EXPECT_GT(file_count, kClientCount / 10);
+  expect_consistent_state();
 }
 
 TEST_F(SpillTest, FilesWithOneWriteStayInTheirDirectorysPartition) {
