@@ -15,10 +15,18 @@ constexpr int kMaxNodeCount = 10000;
 constexpr size_t kMaxLabelLength = 255;
 // Smaller changes of usage or capacity do not justify a map version.
 constexpr int64_t kUsageHysteresisPercent = 2;
+// Every process copies the map for each version, and the rate of usage changes grows with the
+// number of nodes. So they share a version for one heartbeat interval per this many nodes.
+constexpr int kNodesPerUsageInterval = 64;
 
-bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRecord& right) {
+bool has_usage_difference(const proto::NodeRecord& left, const proto::NodeRecord& right) {
   const auto [low_capacity, high_capacity] =
       std::minmax({left.capacity_bytes(), right.capacity_bytes()});
+  return std::abs(int64_t{left.used_percent()} - right.used_percent()) >= kUsageHysteresisPercent ||
+         high_capacity - low_capacity > high_capacity / 100 * kUsageHysteresisPercent;
+}
+
+bool has_urgent_difference(const proto::NodeRecord& left, const proto::NodeRecord& right) {
   return left.name() != right.name() || left.address() != right.address() ||
          left.rack() != right.rack() || left.has_storage_role() != right.has_storage_role() ||
          left.has_metadata_role() != right.has_metadata_role() || left.state() != right.state() ||
@@ -27,10 +35,7 @@ bool has_material_difference(const proto::NodeRecord& left, const proto::NodeRec
          left.is_reserve_exhausted() != right.is_reserve_exhausted() ||
          left.is_repair_space_exhausted() != right.is_repair_space_exhausted() ||
          left.is_metadata_space_low() != right.is_metadata_space_low() ||
-         left.program_version().SerializeAsString() !=
-             right.program_version().SerializeAsString() ||
-         std::abs(int64_t{left.used_percent()} - right.used_percent()) >= kUsageHysteresisPercent ||
-         high_capacity - low_capacity > high_capacity / 100 * kUsageHysteresisPercent;
+         left.program_version().SerializeAsString() != right.program_version().SerializeAsString();
 }
 
 }  // namespace
@@ -88,7 +93,7 @@ Result<bool> NodeMonitor::record_heartbeat(const proto::ClusterMap& map,
                       "node_id={:016x} is up at {}; a copy of a node's directory must not run",
                       node_id, current->address());
   }
-  const bool is_changed = current == nullptr || has_material_difference(*current, node);
+  const bool is_changed = current == nullptr || needs_update(*current, node);
   const bool is_up = node.state() == proto::NODE_STATE_UP;
   const bool was_up = current != nullptr && current->state() == proto::NODE_STATE_UP;
   usage_tracker_.record_heartbeat(map, heartbeat, previous_check_time_);
@@ -122,7 +127,7 @@ std::vector<proto::NodeRecord> NodeMonitor::check_nodes(const proto::ClusterMap&
   for (const proto::NodeRecord& current : map.nodes()) {
     proto::NodeRecord derived = derive_record(map, current, now);
     derived.set_is_slow(slow_node_detector_.is_slow(current));
-    if (has_material_difference(current, derived) || current.is_slow() != derived.is_slow())
+    if (needs_update(current, derived) || current.is_slow() != derived.is_slow())
       changed_records.push_back(std::move(derived));
   }
   for (const auto& [node_id, report] : reports_) {
@@ -131,7 +136,18 @@ std::vector<proto::NodeRecord> NodeMonitor::check_nodes(const proto::ClusterMap&
       changed_records.emplace_back(report.heartbeat.node()).set_is_draining(false);
     }
   }
+  if (!changed_records.empty() && now >= next_usage_update_time_) {
+    next_usage_update_time_ =
+        now + map.nodes_size() / kNodesPerUsageInterval * options_.heartbeat_interval;
+  }
   return changed_records;
+}
+
+bool NodeMonitor::needs_update(const proto::NodeRecord& current,
+                               const proto::NodeRecord& reported) const {
+  return has_urgent_difference(current, reported) ||
+         (previous_check_time_ >= next_usage_update_time_ &&
+          has_usage_difference(current, reported));
 }
 
 proto::NodeRecord NodeMonitor::derive_record(const proto::ClusterMap& map,

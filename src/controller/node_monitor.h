@@ -47,6 +47,7 @@ class NodeMonitor {
     Duration arrival_time{0};
   };
 
+  bool needs_update(const proto::NodeRecord& current, const proto::NodeRecord& reported) const;
   void record_latencies(Duration duration);
   const Report* find_recent_report(NodeId node_id) const;
   proto::NodeRecord derive_record(const proto::ClusterMap& map, const proto::NodeRecord& current,
@@ -62,6 +63,7 @@ class NodeMonitor {
   UsageTracker usage_tracker_;
   SlowNodeDetector slow_node_detector_{options_.slow_timeout};
   TimePoint next_space_check_time_;
+  TimePoint next_usage_update_time_;
 };
 
 // Errors: kInvalidArgument if the id, name, address or rack cannot go into a cluster map.

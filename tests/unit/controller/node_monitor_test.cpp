@@ -66,6 +66,29 @@ TEST_F(NodeMonitorTest, DowngradeIsRecordedBeforeTheFinalizationAndRefusedAfterI
   EXPECT_EQ(get_mutable_node(map_, 1).program_version().max_feature_version(), 1);
 }
 
+TEST_F(NodeMonitorTest, UsageChangesOfALargeClusterShareVersionsButFullnessDoesNotWait) {
+  map_ = make_test_map(640);
+  proto::ClusterMap reported_map = map_;
+  int version_count = 0;
+  const auto report_nodes = [&] {
+    now_ += monitor_.get_check_interval();
+    for (const proto::NodeRecord& node : reported_map.nodes()) get_value(send_heartbeat(node));
+    const std::string old_map = map_.SerializeAsString();
+    commit_changes();
+    version_count += map_.SerializeAsString() != old_map;
+  };
+  // One change per check, for 20 s.
+  for (NodeId node_id = 1; node_id <= 81; ++node_id) {
+    get_mutable_node(reported_map, node_id).set_used_percent(70);
+    report_nodes();
+  }
+  EXPECT_EQ(version_count, 3);
+  EXPECT_EQ(get_mutable_node(map_, 50).used_percent(), 70);
+  get_mutable_node(reported_map, 100).set_is_full(true);
+  report_nodes();
+  EXPECT_TRUE(get_mutable_node(map_, 100).is_full());
+}
+
 TEST_F(NodeMonitorTest, PauseOfTheLeaderMarksNobodyDown) {
   run_for(1s);
   now_ += 1h;
