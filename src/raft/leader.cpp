@@ -157,6 +157,7 @@ void Leader::handle_heartbeat_timer() {
     follower.needs_message |= context_.now - follower.last_send_time >= interval / 2;
     follower.silent_time += interval;
     follower.lagging_time += interval;
+    follower.peak_response_time = follower.response_timer.get_peak_time(context_.now);
     if (follower.match_index >= follower.expected_index) {
       follower.expected_index = context_.state.get_commit_index();
       follower.lagging_time = 0s;
@@ -227,16 +228,19 @@ void Leader::confirm_reads() {
   }
 }
 
-// A successor keeps its rank while it is fast, or while no other follower is.
+// A successor keeps its rank while it is fast and steady, or while no other follower is better.
 void Leader::select_successors() {
   const Duration max_response_time = get_max_response_time();
+  const auto get_suitability = [&](const Follower& follower) {
+    return is_fast_candidate(follower, max_response_time) ? 1 + is_steady(follower) : 0;
+  };
   for (uint32_t rank = 1; rank <= kSuccessorCount; ++rank) {
     const auto current = std::ranges::find(followers_, rank, &Follower::successor_rank);
-    if (current != followers_.end() && is_fast_candidate(*current, max_response_time)) continue;
+    const int suitability = current != followers_.end() ? get_suitability(*current) : 0;
     const auto replacement = std::ranges::find_if(followers_, [&](const Follower& follower) {
-      return follower.successor_rank == 0 && is_fast_candidate(follower, max_response_time);
+      return follower.successor_rank == 0 && get_suitability(follower) > suitability;
     });
-    if (replacement == followers_.end()) return;
+    if (replacement == followers_.end()) continue;
     if (current != followers_.end()) {
       current->successor_rank = 0;
       current->needs_message = true;
@@ -415,6 +419,11 @@ bool Leader::is_fast_candidate(const Follower& follower, Duration max_response_t
          follower.response_timer.get_response_time(context_.now) <= max_response_time;
 }
 
+// A starved node is fast between its stalls.
+bool Leader::is_steady(const Follower& follower) const {
+  return follower.peak_response_time <= 2 * peak_round_trip_ + kResponseTimeMargin;
+}
+
 bool Leader::has_slow_disk() const {
   const Duration threshold = context_.timeouts.get_slow_leader_threshold();
   // With two voters, every quorum of a successor would contain this one.
@@ -470,7 +479,9 @@ std::vector<NodeId> Leader::get_fast_transfer_targets() const {
   const Duration max_response_time = get_max_response_time();
   std::vector<NodeId> node_ids;
   for (const Follower& follower : followers_) {
-    if (is_fast_candidate(follower, max_response_time)) node_ids.push_back(follower.node_id);
+    if (is_fast_candidate(follower, max_response_time) && is_steady(follower)) {
+      node_ids.push_back(follower.node_id);
+    }
   }
   return node_ids;
 }

@@ -103,6 +103,8 @@ class Leader {
     // Its clock at the last response, less this replica's at the arrival.
     std::optional<Duration> clock_offset;
     ResponseTimer response_timer;
+    // At the last heartbeat, like `peak_round_trip_`.
+    Duration peak_response_time{0};
     // Counted in heartbeat intervals, so that a pause of the leader does not add to them.
     Duration silent_time{0};
     Duration lagging_time{0};
@@ -133,6 +135,7 @@ class Leader {
   Duration compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const;
   // Returns the response time above which a follower is slow compared with the others.
   Duration get_max_response_time() const;
+  bool is_steady(const Follower& follower) const;
   bool is_fast_candidate(const Follower& follower, Duration max_response_time) const;
   // Returns the highest value that a quorum has reached, given the leader's own.
   uint64_t get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const;

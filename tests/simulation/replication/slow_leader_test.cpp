@@ -36,6 +36,11 @@ class LoadedGroup : public ReplicatedCluster {
     injector_.inject_slowness(get_host(node_id), get_value(parse_slowness(slowness)), kNoDeadline);
   }
 
+  void slow_down_node(NodeId node_id, std::string_view slowness, Duration duration) {
+    injector_.inject_slowness(get_host(node_id), get_value(parse_slowness(slowness)),
+                              simulator.get_time() + duration);
+  }
+
   void start_cpu_steal(double percent) {
     for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
       injector_.start_cpu_steal(get_host(node_id), percent);
@@ -147,6 +152,30 @@ TEST_P(SlowLeaderTest, RarePausesOfAllNodesCauseFewElections) {
   group.simulator.run_for(20s);
   group.start_load();
   EXPECT_LE(group.count_elections(300s), 15);
+}
+
+TEST_P(SlowLeaderTest, FollowersThatHaveStalledRecentlyDoNotSucceedTheLeader) {
+  for (const NodeId first_offset : {1, 4, 6}) {
+    LoadedGroup group(GetParam());
+    group.start_load();
+    const NodeId leader_id = group.find_leader();
+    std::set<NodeId> stalled_ids;
+    for (NodeId offset = first_offset; offset < first_offset + 3; ++offset)
+      stalled_ids.insert((leader_id - 1 + offset) % kVoterCount + 1);
+    // In turn, so that each could regain the rank that the next one loses.
+    for (const NodeId node_id : stalled_ids) {
+      group.slow_down_node(node_id, "net:150", 200ms);
+      group.simulator.run_for(1500ms);
+    }
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+      if (node_id == leader_id || stalled_ids.contains(node_id)) continue;
+      group.slow_down_node(node_id, "net:12", 100ms);
+      group.simulator.run_for(300ms);
+    }
+    group.slow_down_node(leader_id, "net:2000");
+    ASSERT_TRUE(group.wait_for_other_leader({leader_id}, 200ms));
+    EXPECT_FALSE(stalled_ids.contains(group.find_leader()));
+  }
 }
 
 TEST_P(SlowLeaderTest, IdleGroupReplacesItsSlowLeaderBeforeAnyWrite) {
