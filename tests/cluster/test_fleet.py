@@ -29,6 +29,10 @@ class Fleet:
             f"{address}:{21000 + 2 * index} name={name} roles={roles[name]}\n"
             for index, name in enumerate(roles)))
 
+    def write_report(self):
+        subprocess.run([sys.executable, REPOSITORY_DIRECTORY / "tools/report_fleet.py",
+                        self.directory / "fleet-results"], check=True)
+
     def start_tool(self, *arguments):
         command = [sys.executable, REPOSITORY_DIRECTORY / "tools/run_fleet.py", "--binary", BINARY,
                    "--data", ".", "--rate-per-node", 10, "--clients-per-node", 1, "--threads", 1,
@@ -121,6 +125,7 @@ def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fl
     assert "/s of 160/s" in get_row(output, "The night's rate is sustained again")[1]
     _, measurement, verdict = get_row(output, "Nothing lost")
     assert verdict == "met" and "6 nodes down" in measurement
+    fleet.write_report()
     plot = ElementTree.parse(fleet.directory / "fleet-results/night-1.svg").getroot()
     assert {"start", "healthy", "slow", "cleanup", "losses"} <= set(plot.itertext())
 
@@ -130,6 +135,7 @@ def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fl
     config_path = fleet.get_host_directory(COORDINATOR) / "site/admin.toml"
     run_quorumfs("rm", lost_path, "--config", config_path)
     assert lost_path in fleet.run_steps("verify", expected_status=1)
+    fleet.write_report()
     report = (fleet.directory / "fleet-results/report.md").read_text()
     assert get_row(report, "Nothing lost")[2] == "**missed**"
 

@@ -21,7 +21,7 @@ START_DELAY_SECONDS = 2
 BENCH_SETUP_TIMEOUT_SECONDS = 60
 # From the end of the last phase to the exit of a bench process.
 BENCH_EXIT_TIMEOUT_SECONDS = 45
-WRITERS_PER_CLIENT, FILES_PER_DELETER, FILES_PER_DIRECTORY = 25, 125, 250
+WRITERS_PER_CLIENT, FILES_PER_DELETER, FILES_PER_DIRECTORY = 25, 25, 250
 
 
 def get_load_arguments(local_host: LocalHost, step: str, names: list[str]) -> list[object]:
