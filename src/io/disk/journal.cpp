@@ -122,7 +122,10 @@ Task<void> Journal::write_batches() {
     const TimePoint start_time = runtime_.get_time();
     const uint64_t record_count = batch.last_sequence - batch.first_sequence + 1;
     const Duration interval = pacer_ ? pacer_->choose_interval(record_count, batch.length) : 0s;
-    if (interval > 0s) pacing_handler_(start_time + interval);
+    const Duration input_delay = pacer_ && interval == 0s
+                                     ? pacer_->choose_input_delay(record_count, batch.length)
+                                     : interval;
+    if (input_delay > 0s) pacing_handler_(start_time + input_delay);
     if (Result<void> result = co_await write_batch(batch); !result) {
       record_failure(std::move(result.error()));
     }
@@ -137,12 +140,12 @@ Task<void> Journal::write_batches() {
     queued_batches_.pop_front();
     if (is_checkpoint_needed()) checkpoint_needed_.notify_all();
     if (pacer_) pacer_->record_write(runtime_.get_time() - start_time);
-    if (interval > 0s) {
-      co_await runtime_.sleep_until(start_time + interval);
-      // Input that was deferred until now joins the next batch.
-      runtime_.schedule_when_idle(wake_writer_);
-      co_await writer_wakeup_.wait();
-    }
+    if (input_delay == 0s) continue;
+    if (interval == 0s) pacing_handler_(start_time);
+    co_await runtime_.sleep_until(start_time + interval);
+    // Input that was deferred until now joins the next batch.
+    runtime_.schedule_when_idle(wake_writer_);
+    co_await writer_wakeup_.wait();
   }
 }
 

@@ -42,8 +42,8 @@ class Journal {
                                                const std::string& path, uint64_t size_bytes,
                                                const JournalReplayHandler& handler);
 
-  // Delays writes as `pacer` decides. `handler` receives each time before which no further write
-  // starts, so records that are appended only then become durable no later.
+  // Delays writes as `pacer` decides. `handler` receives the time until which input can stay
+  // unread, because no further write starts earlier. Each call replaces the previous time.
   void enable_pacing(WritePacer pacer, PacingHandler handler) {
     pacer_ = pacer;
     pacing_handler_ = std::move(handler);
