@@ -78,33 +78,41 @@ RangeSet find_damaged_blocks(std::span<const DataPiece> pieces, Range range) {
 void PendingData::add_piece(const DataPiece& piece) {
   const Buffer& bytes = piece.bytes;
   QFS_CHECK(bytes.size() == piece.covered_bytes.size());
-  const auto [offset, end] = piece.get_range();
   if (bytes.size() > kMaxCopiedBytes) {
-    runs_.emplace(end, Run{bytes, bytes.size(), piece.checksum});
+    runs_.emplace(piece.offset, Run{bytes, bytes.size(), piece.checksum});
     return;
   }
-  Run run;
-  size_t capacity = bytes.size();
-  if (const auto previous = runs_.find(offset); previous != runs_.end()) {
-    const size_t previous_capacity = previous->second.storage.size();
-    if (previous->second.length + bytes.size() <= previous_capacity) {
-      run = std::move(previous->second);
-      runs_.erase(previous);
-    }
-    capacity = std::clamp(2 * previous_capacity, capacity, kMaxSharedRunBytes);
-  }
-  if (run.storage.empty()) run.storage = Buffer::allocate(capacity);
+  Run& run = reserve_run_space(piece.offset, bytes.size());
   std::memcpy(run.storage.get_mutable_data() + run.length, bytes.data(), bytes.size());
   run.length += bytes.size();
   run.checksum = compute_crc32c(bytes.get_view(), run.checksum);
   run.checksum ^= compute_checksum_difference(piece);
-  runs_.emplace(end, std::move(run));
+}
+
+PendingData::Run& PendingData::reserve_run_space(uint64_t offset, size_t length) {
+  const auto next = runs_.lower_bound(offset);
+  size_t capacity = length;
+  if (next != runs_.begin()) {
+    auto& [previous_offset, previous] = *std::prev(next);
+    if (previous_offset + previous.length == offset) {
+      if (previous.length + length <= previous.storage.size()) return previous;
+      capacity = std::clamp(2 * previous.storage.size(), length, kMaxSharedRunBytes);
+    }
+  }
+  return runs_.emplace_hint(next, offset, Run{Buffer::allocate(capacity)})->second;
+}
+
+PendingData::Runs::const_iterator PendingData::find_run(uint64_t offset) const {
+  const auto next = runs_.upper_bound(offset);
+  if (next == runs_.begin()) return next;
+  const auto previous = std::prev(next);
+  return previous->first + previous->second.length > offset ? previous : next;
 }
 
 void PendingData::remove_range(Range range) {
   while (true) {
-    const auto entry = runs_.upper_bound(range.begin);
-    if (entry == runs_.end() || entry->first - entry->second.length >= range.end) return;
+    const auto entry = find_run(range.begin);
+    if (entry == runs_.end() || entry->first >= range.end) return;
     const DataPiece piece = entry->second.get_piece(entry->first);
     const auto [begin, end] = piece.get_range();
     runs_.erase(entry);
@@ -119,17 +127,17 @@ void PendingData::add_remainder(const DataPiece& piece, Range range) {
   // A short slice would keep a large allocation alive.
   if (bytes.size() <= kMaxCopiedBytes) bytes = Buffer::copy_from(bytes.get_view());
   checksum ^= compute_checksum_difference(piece);
-  runs_.emplace(range.end, Run{std::move(bytes), range.get_length(), checksum});
+  runs_.emplace(range.begin, Run{std::move(bytes), range.get_length(), checksum});
 }
 
 std::vector<DataPiece> PendingData::get_pieces(Range range) const {
   std::vector<DataPiece> pieces;
-  for (auto entry = runs_.upper_bound(range.begin); entry != runs_.end(); ++entry) {
-    const auto& [end, run] = *entry;
-    const uint64_t begin = end - run.length;
+  for (auto entry = find_run(range.begin); entry != runs_.end(); ++entry) {
+    const auto& [begin, run] = *entry;
+    const uint64_t end = begin + run.length;
     if (begin >= range.end) break;
     pieces.push_back(
-        run.get_piece(end).get_slice({std::max(range.begin, begin), std::min(range.end, end)}));
+        run.get_piece(begin).get_slice({std::max(range.begin, begin), std::min(range.end, end)}));
   }
   return pieces;
 }

@@ -60,15 +60,21 @@ class PendingData {
     size_t length = 0;
     uint32_t checksum = 0;
 
-    DataPiece get_piece(uint64_t end) const {
-      return {end - length, storage.get_slice(0, length), checksum};
+    DataPiece get_piece(uint64_t offset) const {
+      return {offset, storage.get_slice(0, length), checksum};
     }
   };
 
+  using Runs = absl::btree_map<uint64_t, Run>;
+
+  // Returns a run that ends at `offset` and has space for `length` further bytes.
+  Run& reserve_run_space(uint64_t offset, size_t length);
+  // Returns the first run that ends after `offset`.
+  Runs::const_iterator find_run(uint64_t offset) const;
   void add_remainder(const DataPiece& piece, Range range);
 
-  // Keyed by end offset.
-  absl::btree_map<uint64_t, Run> runs_;
+  // Keyed by start offset.
+  Runs runs_;
 };
 
 }  // namespace quorumfs

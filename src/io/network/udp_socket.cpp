@@ -87,7 +87,12 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
  public:
   ListeningUdpSocket(EventLoop& loop, Descriptor socket, const ProtocolConstants& protocol,
                      Receiver& receiver)
-      : loop_(loop), socket_(std::move(socket)), protocol_(protocol), receiver_(receiver) {}
+      : loop_(loop), socket_(std::move(socket)), protocol_(protocol), receiver_(receiver) {
+    for (size_t i = 0; i < slots_.size(); ++i) {
+      slots_[i].vector = {input_.get_mutable_data() + i * kMaxDatagramBytes, kMaxDatagramBytes};
+      messages_[i].msg_hdr = slots_[i].get_message();
+    }
+  }
 
   size_t get_max_length() const override { return kMaxReplyDatagramBytes; }
 
@@ -142,19 +147,16 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
   void schedule_read() { loop_.get_input_queue().schedule_item(*this, {.class_id = 1}); }
 
   void run() override {
-    std::array<mmsghdr, kMaxDatagramsPerReceive> messages{};
-    for (size_t i = 0; i < slots_.size(); ++i) {
-      slots_[i].vector = {input_.get_mutable_data() + i * kMaxDatagramBytes, kMaxDatagramBytes};
-      messages[i].msg_hdr = slots_[i].get_message();
-    }
     const int count =
-        ::recvmmsg(socket_.get_number(), messages.data(), messages.size(), 0, nullptr);
+        ::recvmmsg(socket_.get_number(), messages_.data(), messages_.size(), 0, nullptr);
     if (count == kMaxDatagramsPerReceive) schedule_read();
     for (int i = 0; i < count; ++i) {
       Slot& slot = slots_[i];
+      // The kernel has changed its lengths.
+      messages_[i].msg_hdr = slot.get_message();
       std::memcpy(&slot.addresses.local, slot.control.data() + CMSG_LEN(0),
                   protocol_.packet_info_bytes);
-      receiver_.handle_datagram({static_cast<char*>(slot.vector.iov_base), messages[i].msg_len},
+      receiver_.handle_datagram({static_cast<char*>(slot.vector.iov_base), messages_[i].msg_len},
                                 std::bit_cast<ReturnPath>(slot.addresses));
     }
   }
@@ -165,6 +167,7 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
   Receiver& receiver_;
   Buffer input_ = Buffer::allocate(kMaxDatagramsPerReceive * kMaxDatagramBytes);
   std::array<Slot, kMaxDatagramsPerReceive> slots_;
+  std::array<mmsghdr, kMaxDatagramsPerReceive> messages_{};
   DescriptorWatch watch_{loop_, socket_.get_number(), kEvents,
                          [this](uint32_t) { schedule_read(); }};
   Callback resume_receiving_{[this] {

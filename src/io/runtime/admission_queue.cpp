@@ -33,7 +33,16 @@ WorkItem* AdmissionQueue::WorkClass::pop_item() {
   return item;
 }
 
+WorkItem* AdmissionQueue::pop_sole_flow_item() {
+  virtual_time_ += kMaxStride / sole_flow_key_->class_weight;
+  WorkItem* item = sole_flow_items_.empty() ? nullptr : &sole_flow_items_.front();
+  if (item != nullptr) item->cancel();
+  if (sole_flow_items_.empty()) sole_flow_key_.reset();
+  return item;
+}
+
 WorkItem* AdmissionQueue::pop_item() {
+  if (sole_flow_key_) return pop_sole_flow_item();
   WorkItem* item = nullptr;
   while (item == nullptr && !classes_.empty()) {
     const auto next = std::ranges::min_element(
@@ -47,18 +56,27 @@ WorkItem* AdmissionQueue::pop_item() {
   return item;
 }
 
+AdmissionQueue::Flow& AdmissionQueue::get_or_insert_flow(FlowKey key) {
+  WorkClass& work_class = classes_[key.class_id];
+  if (work_class.stride == 0) {
+    work_class.stride = kMaxStride / key.class_weight;
+    work_class.virtual_time = virtual_time_ + work_class.stride;
+  }
+  Flow& flow = work_class.flows[key.flow_id];
+  flow.flow_id = key.flow_id;
+  if (!flow.is_linked()) work_class.turn_order.push_back(flow);
+  return flow;
+}
+
 void AdmissionQueue::schedule_item(WorkItem& item, FlowKey flow, Deadline deadline) {
   if (item.is_scheduled()) return;
   if (deadline != kNoDeadline) runtime_.schedule_at(item, deadline);
-  WorkClass& work_class = classes_[flow.class_id];
-  if (work_class.stride == 0) {
-    work_class.stride = kMaxStride / flow.class_weight;
-    work_class.virtual_time = virtual_time_ + work_class.stride;
+  if (is_empty()) sole_flow_key_ = flow;
+  if (sole_flow_key_ &&
+      (sole_flow_key_->class_id != flow.class_id || sole_flow_key_->flow_id != flow.flow_id)) {
+    get_or_insert_flow(*std::exchange(sole_flow_key_, std::nullopt)).items.swap(sole_flow_items_);
   }
-  Flow& queue = work_class.flows[flow.flow_id];
-  queue.flow_id = flow.flow_id;
-  queue.items.push_back(item);
-  if (!queue.is_linked()) work_class.turn_order.push_back(queue);
+  (sole_flow_key_ ? sole_flow_items_ : get_or_insert_flow(flow).items).push_back(item);
   if (slice_callback_.is_scheduled()) return;
   backlog_start_time_ = runtime_.get_time();
   runtime_.schedule(slice_callback_);
@@ -71,7 +89,7 @@ AdmissionQueue::TurnAwaiter AdmissionQueue::wait_for_turn(FlowKey flow, Deadline
 void AdmissionQueue::run_time_slice() {
   TimePoint now = runtime_.get_time();
   if (now - backlog_start_time_ >= kLongBacklog) last_long_backlog_time_ = now;
-  const bool is_yielding = preferred_queue_ != nullptr && !preferred_queue_->classes_.empty();
+  const bool is_yielding = preferred_queue_ != nullptr && !preferred_queue_->is_empty();
   const TimePoint end_time =
       now + (is_yielding ? kYieldingTimeSlice : kTimeSlice) - std::exchange(deficit_, 0s);
   // A timer runs in the next iteration at the earliest, after the loop has polled for input.

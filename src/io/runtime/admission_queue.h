@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <map>
+#include <optional>
 
 #include "io/runtime/runtime.h"
 
@@ -55,11 +56,18 @@ class AdmissionQueue {
     IntrusiveList<Flow> turn_order;
   };
 
+  bool is_empty() const { return !sole_flow_key_ && classes_.empty(); }
+  Flow& get_or_insert_flow(FlowKey key);
+  WorkItem* pop_sole_flow_item();
   WorkItem* pop_item();
   void run_time_slice();
 
   Runtime& runtime_;
   const AdmissionQueue* const preferred_queue_;
+  // While all waiting items have one flow, they are here and need no allocation. `classes_` is
+  // empty then.
+  std::optional<FlowKey> sole_flow_key_;
+  IntrusiveList<WorkItem> sole_flow_items_;
   std::map<uint64_t, WorkClass> classes_;
   // Of the item that ran last.
   uint64_t virtual_time_ = 0;

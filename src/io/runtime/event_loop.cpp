@@ -167,9 +167,10 @@ bool EventLoop::release_idle_loop() {
     post([call] { call->complete_call(); });
     return false;
   }
+  // No follower has taken the loop, so there is hardly any input, unless the process was paused.
+  const bool has_expired_timer = state_->wakeup_time <= get_time();
   call->complete_call();
-  poll_events(/*may_block=*/false);
-  dispatch_events();
+  if (has_expired_timer && poll_events(/*may_block=*/false)) dispatch_events();
   return true;
 }
 
