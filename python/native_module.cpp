@@ -133,6 +133,13 @@ void bind_volume_types(py::module_& module) {
           "holders", [](const Snapshot& snapshot) { return decode_names(snapshot.holders); })
       .def_readonly("time_ns", &Snapshot::time_ns)
       .def_readonly("is_damaged", &Snapshot::is_damaged);
+  py::class_<SnapshotChange>(module, "SnapshotChange")
+      .def_readonly("kind", &SnapshotChange::kind)
+      .def_property_readonly("path",
+                             [](const SnapshotChange& change) { return decode_name(change.path); })
+      .def_property_readonly(
+          "old_path", [](const SnapshotChange& change) { return decode_name(change.old_path); })
+      .def_readonly("file_type", &SnapshotChange::file_type);
 }
 
 void bind_file_system(py::module_& module) {
@@ -162,6 +169,8 @@ void bind_file_system(py::module_& module) {
       .def("set_volume_limits", &FileSystem::set_volume_limits, ReleaseGil())
       .def("delete_volume", &FileSystem::delete_volume, ReleaseGil())
       .def("list_snapshots", &FileSystem::list_snapshots, ReleaseGil())
+      .def("diff_snapshots", &FileSystem::diff_snapshots, ReleaseGil())
+      .def("restore_snapshot", &FileSystem::restore_snapshot, ReleaseGil())
       .def("hold_snapshot", &FileSystem::hold_snapshot, ReleaseGil())
       .def("release_snapshot", &FileSystem::release_snapshot, ReleaseGil())
       .def("create_snapshot", &FileSystem::create_snapshot, ReleaseGil())

@@ -91,6 +91,17 @@ struct Snapshot {
   bool is_damaged = false;
 };
 
+struct SnapshotChange {
+  // "created", "deleted", "moved" or "changed".
+  std::string kind;
+  // From the volume's root, in the new snapshot unless the entry is deleted.
+  std::string path;
+  // Of a moved entry.
+  std::string old_path;
+  // The file type bits of st_mode.
+  uint32_t file_type = 0;
+};
+
 namespace detail {
 class OpenFile;
 class Session;
@@ -138,6 +149,8 @@ class FileSystem {
   explicit FileSystem(const std::string& config_path = "",
                       const std::map<std::string, std::string>& overrides = {});
 
+  // This method, get_status(), list_directory(), visit_directory() and read_symlink() accept paths
+  // through `.snapshots`. A change of such a File throws not_permitted.
   File open_file(const std::string& path) const;
   // A new file gets `permissions` as they are, and the effective user and group of the process.
   File create_file(const std::string& path, IfExists if_exists = IfExists::kFail,
@@ -201,6 +214,14 @@ class FileSystem {
   // Returns fewer than `length` bytes only at the end of the file.
   std::string read_snapshot_file(const std::string& volume, const std::string& name,
                                  const std::string& path, uint64_t offset, uint64_t length) const;
+  // Returns the changes from the snapshot `old_name` to the later one `new_name`, in path order.
+  std::vector<SnapshotChange> diff_snapshots(const std::string& volume, const std::string& old_name,
+                                             const std::string& new_name) const;
+  // Copies `source_path`, which starts at the volume's root, with its metadata. With `is_resumed`,
+  // `new_path` may be an unfinished restore, whose files of equal size and mtime are kept.
+  void restore_snapshot(const std::string& volume, const std::string& name,
+                        const std::string& source_path, const std::string& new_path,
+                        bool is_resumed = false) const;
   // A snapshot cannot be deleted while it has a holder.
   void hold_snapshot(const std::string& volume, const std::string& name,
                      const std::string& holder) const;

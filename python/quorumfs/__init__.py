@@ -6,7 +6,8 @@
 """
 
 from quorumfs._native import (
-    MAX_TRANSFER_BYTES, NO_LIMIT, FileStatus, Snapshot, Usage, Volume, VolumeLimits, VolumeUsage,
+    MAX_TRANSFER_BYTES, NO_LIMIT, FileStatus, Snapshot, SnapshotChange, Usage, Volume, VolumeLimits,
+    VolumeUsage,
 )
 from quorumfs.errors import FileGoneError, OutcomeUnknownError, PartialWriteError, UnavailableError
 from quorumfs.file import File
@@ -23,6 +24,7 @@ __all__ = [
     "PartialWriteError",
     "UnavailableError",
     "Snapshot",
+    "SnapshotChange",
     "Usage",
     "Volume",
     "VolumeLimits",

@@ -10,7 +10,7 @@ from typing import IO, Literal, cast, overload
 
 from quorumfs import _native
 from quorumfs._native import (
-    NO_LIMIT, FileStatus, IfExists, Snapshot, Volume, VolumeLimits, VolumeUsage,
+    NO_LIMIT, FileStatus, IfExists, Snapshot, SnapshotChange, Volume, VolumeLimits, VolumeUsage,
 )
 from quorumfs.file import File
 
@@ -201,6 +201,22 @@ class FileSystem:
         _check_ranges(2**63 - 1, offset=offset, length=length)
         return self._client.read_snapshot_file(
             os.fsencode(volume), os.fsencode(name), os.fsencode(path), offset, length)
+
+    def diff_snapshots(self, volume: Path, old_name: str, new_name: str) -> list[SnapshotChange]:
+        """Returns the changes from the snapshot `old_name` to the later one, in path order."""
+        return self._client.diff_snapshots(
+            os.fsencode(volume), os.fsencode(old_name), os.fsencode(new_name))
+
+    def restore_snapshot(
+        self, volume: Path, name: str, source_path: Path, new_path: Path, *, resume: bool = False
+    ) -> None:
+        """Copies `source_path`, which starts at the volume's root, with its metadata.
+
+        `resume` continues an unfinished restore, and keeps its files of equal size and mtime.
+        """
+        self._client.restore_snapshot(
+            os.fsencode(volume), os.fsencode(name), os.fsencode(source_path),
+            os.fsencode(new_path), resume)
 
     def hold_snapshot(self, volume: Path, name: str, holder: str) -> None:
         """Prevents the snapshot's deletion until release_snapshot() with the same `holder`."""

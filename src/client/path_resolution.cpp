@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "client/snapshots/snapshot_directory.h"
+
 namespace quorumfs {
 namespace {
 
@@ -15,6 +17,7 @@ struct WalkOptions {
   FinalSymlink final_symlink = FinalSymlink::kFollow;
   // If present, missing components are created as directories.
   std::optional<InodeTemplate> missing_directory;
+  bool enters_snapshots = false;
 };
 
 Task<Result<FileAttributes>> look_up_or_create(Client& client, InodeId directory_id,
@@ -27,12 +30,33 @@ Task<Result<FileAttributes>> look_up_or_create(Client& client, InodeId directory
   co_return co_await client.look_up_entry(directory_id, name);
 }
 
+Task<Result<ReadableInode>> look_up_child(Client& client, const ReadableInode& directory,
+                                          const std::string& name, uint64_t start_index,
+                                          const WalkOptions& options) {
+  Result<SnapshotNode> node;
+  if (directory.snapshot_inode) {
+    node = co_await look_up_snapshot_node(client, *directory.snapshot_inode, name);
+  } else {
+    const FileHandle handle = directory.attributes.handle;
+    auto entry = co_await look_up_or_create(client, handle.inode_id, name, start_index, options);
+    if (entry) co_return ReadableInode{std::move(*entry)};
+    if (!options.enters_snapshots || name != kSnapshotDirectoryName ||
+        !has_error(entry, ErrorCode::kNotFound)) {
+      co_return Failure(entry.error());
+    }
+    node = co_await open_snapshot_list(client, handle);
+  }
+  if (!node) co_return Failure(node.error());
+  co_return ReadableInode{node->attributes, node->inode};
+}
+
 // The attributes of the root are not fetched: only its handle and type are set.
-Task<Result<FileAttributes>> walk_components(Client& client, const std::string& path,
-                                             std::vector<std::string> components,
-                                             WalkOptions options) {
+Task<Result<ReadableInode>> walk_components(Client& client, const std::string& path,
+                                            std::vector<std::string> components,
+                                            WalkOptions options) {
   if (path.empty()) co_return make_error(ErrorCode::kNotFound, "the path is empty");
-  std::vector<FileAttributes> ancestors{{.handle = {kRootInodeId, 0}, .mode = S_IFDIR}};
+  std::vector<ReadableInode> ancestors(1);
+  ancestors[0].attributes = {.handle = {kRootInodeId, 0}, .mode = S_IFDIR};
   std::vector<std::string> remaining(components.rbegin(), components.rend());
   // The others in `remaining` come from symlinks, whose targets are never created.
   size_t own_component_count = remaining.size();
@@ -43,17 +67,17 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
     if (is_own_component) --own_component_count;
     const std::string name = std::move(remaining.back());
     remaining.pop_back();
-    if (!ancestors.back().is_directory()) {
+    if (!ancestors.back().attributes.is_directory()) {
       co_return make_error(ErrorCode::kNotDirectory, "a component of {} is not a directory", path);
     }
     if (name == ".." && ancestors.size() > 1) ancestors.pop_back();
     if (name == "." || name == "..") continue;
 
-    Result<FileAttributes> entry =
-        co_await look_up_or_create(client, ancestors.back().handle.inode_id, name, start_index,
-                                   is_own_component ? options : WalkOptions{});
+    const Result<ReadableInode> entry = co_await look_up_child(
+        client, ancestors.back(), name, start_index,
+        is_own_component ? options : WalkOptions{.enters_snapshots = options.enters_snapshots});
     if (!entry) co_return make_error(entry.error().code, "{}: {}", path, entry.error().message);
-    if (!entry->is_symlink() ||
+    if (!entry->attributes.is_symlink() ||
         (remaining.empty() && options.final_symlink == FinalSymlink::kDoNotFollow)) {
       ancestors.push_back(*entry);
       continue;
@@ -62,7 +86,7 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
       co_return make_error(ErrorCode::kSymlinkLoop, "{} leads through more than {} symlinks", path,
                            kMaxSymlinkCount);
     }
-    const std::string& target = entry->symlink_target;
+    const std::string& target = entry->attributes.symlink_target;
     if (target.starts_with('/')) ancestors.resize(1);
     components = split_path(target);
     if (target.ends_with('/')) components.emplace_back(".");
@@ -71,32 +95,47 @@ Task<Result<FileAttributes>> walk_components(Client& client, const std::string& 
   co_return ancestors.back();
 }
 
-Task<Result<FileAttributes>> walk_path(Client& client, std::string path, WalkOptions options) {
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
+Task<Result<ReadableInode>> walk_path(Client& client, std::string path, WalkOptions options) {
+  // A trailing slash requires a directory.
+  if (path.ends_with('/')) path += '.';
+  QFS_CO_ASSIGN_OR_RETURN(ReadableInode inode,
                           co_await walk_components(client, path, split_path(path), options));
-  if (attributes.handle.inode_id != kRootInodeId) co_return attributes;
-  co_return co_await client.get_attributes(attributes.handle);
+  if (inode.attributes.handle.inode_id == kRootInodeId && !inode.snapshot_inode) {
+    QFS_CO_ASSIGN_OR_RETURN(inode.attributes,
+                            co_await client.get_attributes(inode.attributes.handle));
+  }
+  co_return inode;
+}
+
+Task<Result<FileAttributes>> walk_live_path(Client& client, std::string path, WalkOptions options) {
+  QFS_CO_ASSIGN_OR_RETURN(ReadableInode inode,
+                          co_await walk_path(client, std::move(path), options));
+  co_return std::move(inode.attributes);
 }
 
 }  // namespace
 
 Task<Result<FileAttributes>> resolve_path(Client& client, std::string path,
                                           FinalSymlink final_symlink) {
-  // A trailing slash requires a directory.
-  if (path.ends_with('/')) path += '.';
-  return walk_path(client, std::move(path), {.final_symlink = final_symlink});
+  return walk_live_path(client, std::move(path), {.final_symlink = final_symlink});
+}
+
+Task<Result<ReadableInode>> resolve_readable_path(Client& client, std::string path,
+                                                  FinalSymlink final_symlink) {
+  return walk_path(client, std::move(path),
+                   {.final_symlink = final_symlink, .enters_snapshots = true});
 }
 
 Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
                                            ErrorCode no_name_code) {
   std::vector<std::string> components = split_path(path);
   std::string name = components.empty() ? "." : std::exchange(components.back(), ".");
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes parent,
+  QFS_CO_ASSIGN_OR_RETURN(const ReadableInode parent,
                           co_await walk_components(client, path, std::move(components), {}));
   if (name == "." || name == "..") {
     co_return make_error(no_name_code, "path '{}' does not end in an entry name", path);
   }
-  co_return EntryLocation{parent.handle.inode_id, std::move(name), path.ends_with('/')};
+  co_return EntryLocation{parent.attributes.handle.inode_id, std::move(name), path.ends_with('/')};
 }
 
 Task<Result<void>> rename_path(Client& client, std::string old_path, std::string new_path,
@@ -125,7 +164,7 @@ Task<Result<void>> rename_path(Client& client, std::string old_path, std::string
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
                                                 InodeTemplate inode) {
   if (!path.empty()) path += "/.";
-  return walk_path(client, std::move(path), {.missing_directory = inode});
+  return walk_live_path(client, std::move(path), {.missing_directory = inode});
 }
 
 }  // namespace quorumfs

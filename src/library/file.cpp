@@ -23,9 +23,11 @@ uint64_t write_data(detail::OpenFile& file, FileHandle handle, uint64_t offset,
       .offset;
 }
 
-Buffer read_data(detail::Session& session, FileHandle handle, uint64_t offset, size_t length) {
-  return session.run_operation([&](Client& client) {
-    return client.read_file(handle, offset, std::min(length, kMaxTransferBytes));
+Buffer read_data(const detail::OpenFile& file, FileHandle handle, uint64_t offset, size_t length) {
+  length = std::min(length, kMaxTransferBytes);
+  return file.get_session().run_operation([&](Client& client) -> Task<Result<Buffer>> {
+    if (!file.get_snapshot_inode()) co_return co_await client.read_file(handle, offset, length);
+    co_return co_await SnapshotReader(client).read_file(*file.get_snapshot_inode(), offset, length);
   });
 }
 
@@ -50,14 +52,13 @@ uint64_t File::append(std::string_view data) const {
 }
 
 size_t File::read(uint64_t offset, char* destination, size_t length) const {
-  return read_data(open_file_->get_session(), {inode_, generation_}, offset, length)
+  return read_data(*open_file_, {inode_, generation_}, offset, length)
       .get_view()
       .copy(destination, length);
 }
 
 std::string File::read(uint64_t offset, size_t length) const {
-  return std::string(
-      read_data(open_file_->get_session(), {inode_, generation_}, offset, length).get_view());
+  return std::string(read_data(*open_file_, {inode_, generation_}, offset, length).get_view());
 }
 
 void File::truncate(uint64_t size) const {
@@ -66,8 +67,12 @@ void File::truncate(uint64_t size) const {
 }
 
 FileStatus File::get_status() const {
-  return detail::make_file_status(open_file_->get_session().run_operation(
-      [&](Client& client) { return client.get_attributes({inode_, generation_}); }));
+  return detail::make_file_status(
+      open_file_->get_session().run_operation([&](Client& client) -> Task<Result<FileAttributes>> {
+        const std::optional<SnapshotInode>& inode = open_file_->get_snapshot_inode();
+        if (inode) co_return co_await SnapshotReader(client).get_attributes(*inode);
+        co_return co_await client.get_attributes({inode_, generation_});
+      }));
 }
 
 void File::close() const { open_file_->close_writer(); }

@@ -5,8 +5,8 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "client/directory_reader.h"
 #include "client/path_resolution.h"
+#include "client/snapshots/snapshot_directory.h"
 #include "client/tree/tree_publication.h"
 #include "client/tree/tree_removal.h"
 #include "config/client_overrides.h"
@@ -81,6 +81,12 @@ FileAttributes get_attributes(Session& session, const std::string& path,
       [&](Client& client) { return resolve_path(client, path, final_symlink); });
 }
 
+ReadableInode find_readable_inode(Session& session, const std::string& path,
+                                  FinalSymlink final_symlink = FinalSymlink::kFollow) {
+  return session.run_operation(
+      [&](Client& client) { return resolve_readable_path(client, path, final_symlink); });
+}
+
 // Calls `change_file`, which resolves a path, again if its file was replaced in the meantime.
 void repeat_while_replaced(const std::function<void()>& change_file) {
   const auto deadline = std::chrono::steady_clock::now() + ClientOptions().operation_timeout;
@@ -131,10 +137,8 @@ FileSystem::FileSystem(const std::string& config_path,
 
 File FileSystem::open_file(const std::string& path) const {
   auto file = std::make_shared<detail::OpenFile>(session_);
-  const FileAttributes attributes = session_->run_operation([&](Client& client) {
-    return file->open_result(client, resolve_path(client, path, FinalSymlink::kFollow),
-                             /*is_creation=*/false);
-  });
+  const FileAttributes attributes =
+      session_->run_operation([&](Client& client) { return file->open_path(client, path); });
   const FileHandle handle = get_regular_file_handle(attributes, path);
   return {std::move(file), handle.inode_id, handle.generation};
 }
@@ -149,8 +153,8 @@ File FileSystem::create_file(const std::string& path, IfExists if_exists,
       if (entry.requires_directory) {
         co_return make_error(ErrorCode::kIsDirectory, "a trailing slash requires a directory");
       }
-      co_return co_await file->open_result(
-          client, open_or_create_file(client, entry, if_exists, permissions), /*is_creation=*/true);
+      co_return co_await file->open_created_file(
+          client, open_or_create_file(client, entry, if_exists, permissions));
     };
     const FileAttributes attributes = run_on_entry(
         *session_, target_path,
@@ -190,8 +194,9 @@ void FileSystem::rename(const std::string& old_path, const std::string& new_path
 }
 
 FileStatus FileSystem::get_status(const std::string& path, bool follow_symlink) const {
-  return detail::make_file_status(get_attributes(
-      *session_, path, follow_symlink ? FinalSymlink::kFollow : FinalSymlink::kDoNotFollow));
+  const FinalSymlink final_symlink =
+      follow_symlink ? FinalSymlink::kFollow : FinalSymlink::kDoNotFollow;
+  return detail::make_file_status(find_readable_inode(*session_, path, final_symlink).attributes);
 }
 
 void FileSystem::set_permissions(const std::string& path, uint32_t permissions) const {
@@ -240,10 +245,17 @@ std::vector<DirectoryEntry> FileSystem::list_directory(const std::string& path) 
 
 void FileSystem::visit_directory(const std::string& path,
                                  const std::function<void(const DirectoryEntry&)>& visitor) const {
-  DirectoryReader reader(get_attributes(*session_, path).handle.inode_id);
-  while (reader.has_more()) {
-    for (auto& entry :
-         session_->run_operation([&](Client& client) { return reader.read_page(client); })) {
+  const ReadableInode directory = find_readable_inode(*session_, path);
+  EntryPageReader read_page;
+  while (true) {
+    auto entries = session_->run_operation([&](Client& client) {
+      if (!read_page)
+        read_page =
+            make_readable_page_reader(client, path, directory, /*include_attributes=*/false);
+      return read_page();
+    });
+    if (entries.empty()) return;
+    for (auto& entry : entries) {
       visitor({std::move(entry.name), entry.inode_id, entry.file_type});
     }
   }
@@ -256,7 +268,8 @@ void FileSystem::create_symlink(const std::string& target, const std::string& pa
 }
 
 std::string FileSystem::read_symlink(const std::string& path) const {
-  const FileAttributes attributes = get_attributes(*session_, path, FinalSymlink::kDoNotFollow);
+  const FileAttributes attributes =
+      find_readable_inode(*session_, path, FinalSymlink::kDoNotFollow).attributes;
   if (attributes.is_symlink()) return attributes.symlink_target;
   detail::throw_error({ErrorCode::kInvalidArgument, fmt::format("{} is not a symlink", path)});
 }

@@ -2,14 +2,24 @@
 
 namespace quorumfs::api::detail {
 
-Task<Result<FileAttributes>> OpenFile::open_result(Client& client,
-                                                   Task<Result<FileAttributes>> lookup,
-                                                   bool is_creation) {
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await lookup);
+Task<Result<FileAttributes>> OpenFile::open_created_file(Client& client,
+                                                         Task<Result<FileAttributes>> creation) {
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await creation);
+  claim_file(client, attributes);
+  is_writer_ = is_write_once_;
+  co_return attributes;
+}
+
+Task<Result<FileAttributes>> OpenFile::open_path(Client& client, std::string path) {
+  QFS_CO_ASSIGN_OR_RETURN(ReadableInode inode, co_await resolve_readable_path(client, path));
+  snapshot_inode_ = inode.snapshot_inode;
+  if (!snapshot_inode_) claim_file(client, inode.attributes);
+  co_return std::move(inode.attributes);
+}
+
+void OpenFile::claim_file(Client& client, const FileAttributes& attributes) {
   claim_ = client.claim_file(attributes.handle);
   is_write_once_ = attributes.needs_writer_registration();
-  is_writer_ = is_write_once_ && is_creation;
-  co_return attributes;
 }
 
 void OpenFile::close_writer() try {

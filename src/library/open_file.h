@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/immutable/writer_registry.h"
+#include "client/snapshots/snapshot_directory.h"
 #include "library/session.h"
 
 namespace quorumfs::api::detail {
@@ -16,13 +17,17 @@ class OpenFile {
   ~OpenFile() { close_writer(); }
 
   Session& get_session() const { return *session_; }
-  // Claims the file that `lookup` returns. `is_creation` says that the file is open for writing,
-  // and that `lookup` includes WriterRegistry::add_writer() if it needs that.
-  Task<Result<FileAttributes>> open_result(Client& client, Task<Result<FileAttributes>> lookup,
-                                           bool is_creation);
+  // Claims the file that `creation` returns, for writing. `creation` includes
+  // WriterRegistry::add_writer() if the file needs that.
+  Task<Result<FileAttributes>> open_created_file(Client& client,
+                                                 Task<Result<FileAttributes>> creation);
+  Task<Result<FileAttributes>> open_path(Client& client, std::string path);
+  // Present if the file is in a snapshot. Its handle must then not be passed to Client.
+  const std::optional<SnapshotInode>& get_snapshot_inode() const { return snapshot_inode_; }
   // Like Session::run_operation(), for a change of the contents.
   template <typename Change>
   auto run_change(Change change) {
+    if (snapshot_inode_) throw_error({ErrorCode::kNotPermitted, "a snapshot is read-only"});
     return session_->run_operation([&](Client& client) {
       return is_write_once_ ? run_as_writer(client, change(client)) : change(client);
     });
@@ -31,6 +36,8 @@ class OpenFile {
   void close_writer();
 
  private:
+  void claim_file(Client& client, const FileAttributes& attributes);
+
   template <typename T>
   Task<Result<T>> run_as_writer(Client& client, Task<Result<T>> change) {
     WriterRegistry& writers = client.get_writer_registry();
@@ -44,6 +51,7 @@ class OpenFile {
   }
 
   const std::shared_ptr<Session> session_;
+  std::optional<SnapshotInode> snapshot_inode_;
   FileClaim claim_;
   bool is_write_once_ = false;
   std::atomic<bool> is_writer_ = false;

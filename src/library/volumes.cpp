@@ -1,7 +1,9 @@
 // The methods of FileSystem for volumes and their snapshots.
 #include "client/volumes/volumes.h"
 
+#include "client/snapshots/diff_search.h"
 #include "client/snapshots/snapshot_reader.h"
+#include "client/snapshots/snapshot_restore.h"
 #include "client/snapshots/snapshots.h"
 #include "client/volumes/volume_conversion.h"
 #include "library/session.h"
@@ -130,6 +132,30 @@ std::string FileSystem::read_snapshot_file(const std::string& volume, const std:
     co_return co_await SnapshotReader(client).read_file(file, offset, length);
   });
   return {data.data(), data.size()};
+}
+
+std::vector<SnapshotChange> FileSystem::diff_snapshots(const std::string& volume,
+                                                       const std::string& old_name,
+                                                       const std::string& new_name) const {
+  std::vector<SnapshotChange> changes;
+  for (PathChange& change :
+       run_on_volume<list_snapshot_changes>(*session_, volume, old_name, new_name)) {
+    changes.push_back({std::string(change.get_kind_name()), std::move(change.path),
+                       std::move(change.old_path), change.file_type});
+  }
+  return changes;
+}
+
+void FileSystem::restore_snapshot(const std::string& volume, const std::string& name,
+                                  const std::string& source_path, const std::string& new_path,
+                                  bool is_resumed) const {
+  const RestoreRequest request{source_path, new_path, is_resumed};
+  session_->run_operation([&](Client& client) -> Task<Result<void>> {
+    QFS_CO_ASSIGN_OR_RETURN(const VolumeId volume_id, co_await resolve_volume(client, volume));
+    TreeWalk walk(client.get_runtime());
+    co_return walk.get_result(
+        co_await restore_from_snapshot(client, walk, volume_id, name, request));
+  });
 }
 
 void FileSystem::hold_snapshot(const std::string& volume, const std::string& name,

@@ -47,8 +47,7 @@ inline constexpr GroupMethod<proto::UpdateSnapshotStateRequest, proto::UpdateSna
         Routing::kLeader};
 inline constexpr GroupMethod<proto::QuerySnapshotRequest, proto::QuerySnapshotResponse>
     kQuerySnapshot{{484, "query_snapshot", Access::kClient}, Routing::kAnyReplica};
-inline constexpr GroupMethod<proto::ScanPreservedExtentsRequest,
-                             proto::ScanPreservedExtentsResponse>
-    kScanPreservedExtents{{485, "scan_preserved_extents", Access::kClient}, Routing::kAnyReplica};
+inline constexpr GroupMethod<proto::ScanPreservedRowsRequest, proto::ScanPreservedRowsResponse>
+    kScanPreservedRows{{485, "scan_preserved_rows", Access::kClient}, Routing::kAnyReplica};
 
 }  // namespace quorumfs

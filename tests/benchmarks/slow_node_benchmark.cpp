@@ -7,6 +7,8 @@
 #include <deque>
 
 #include "client/sessions/file_watcher.h"
+#include "client/snapshots/snapshots.h"
+#include "client/volumes/volumes.h"
 #include "common/log.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"
@@ -37,6 +39,7 @@ struct Settings {
   double steal_percent = 0;
   double system_call_us = 0;
   double watched_share = 0;
+  double snapshot_interval_seconds = 0;
   bool has_trace = false;
 };
 
@@ -91,6 +94,12 @@ class Benchmark {
               .handle.inode_id;
       directory_ids_.try_emplace(get_inode_partition(inode_id), inode_id);
     }
+    if (settings.snapshot_interval_seconds > 0) {
+      administrator_ = cluster_.connect_client("administrator");
+      get_value(simulator_.run_task(
+          simulator_.get_host("administrator"),
+          set_volume_limits(*administrator_, "/", std::nullopt, uint64_t{1} << 50, 1 << 30)));
+    }
     const Duration mean_pause = from_seconds(settings.mean_pause_ms / 1000);
     for (int i = 0; i < cluster_.get_node_count(); ++i) {
       injector_.add_node(cluster_.get_host(i), mean_pause);
@@ -138,6 +147,8 @@ class Benchmark {
       injector_.inject_slowness(cluster_.get_host(index), fault.slowness, end_time_);
     }
     if (fault.target == "random" || fault.target == "percent") redraw_slow_nodes(fault);
+    TaskScope snapshot_task(simulator_.get_host(administrator_ ? "administrator" : "setup"));
+    if (administrator_) snapshot_task.spawn(take_snapshots());
 
     const auto has_fast_leader = [&] {
       const int index = find_leader(0).second;
@@ -163,6 +174,7 @@ class Benchmark {
             to_seconds(simulator_.get_time() - start_time_),
         count_routing_requests() - initial_request_count,
         sum_client_metric("client_segments_opened_total") - initial_segment_count);
+    simulator_.run_until([&] { return snapshot_task.get_task_count() == 0; }, 1h);
   }
 
  private:
@@ -232,6 +244,30 @@ class Benchmark {
     simulator_.schedule_event(end_time, [=, this] { redraw_slow_nodes(fault); });
   }
 
+  // Keeps the newest two. A snapshot's id is the number of rounds so far.
+  Task<void> take_snapshots() {
+    Runtime& runtime = administrator_->get_runtime();
+    std::vector<Duration> durations;
+    SnapshotId round_count = 0;
+    for (TimePoint time = start_time_; time < end_time_;) {
+      co_await runtime.sleep_until(time);
+      const std::string name = std::to_string(durations.size());
+      get_value(co_await create_snapshot(*administrator_, kRootVolumeId, name));
+      durations.push_back(runtime.get_time() - time);
+      round_count =
+          get_value(co_await find_snapshot(*administrator_, kRootVolumeId, name)).snapshot_id();
+      if (durations.size() > 2) {
+        std::ignore = co_await delete_snapshot(*administrator_, kRootVolumeId,
+                                               std::to_string(durations.size() - 3));
+      }
+      time = std::max(time + from_seconds(settings_.snapshot_interval_seconds), runtime.get_time());
+    }
+    std::ranges::sort(durations);
+    fmt::print("snapshots={} failed_rounds={} snapshot_p50={:.0f} snapshot_max={:.0f}\n",
+               durations.size(), round_count - durations.size(),
+               to_milliseconds(durations[durations.size() / 2]), to_milliseconds(durations.back()));
+  }
+
   // Returns null after an error.
   Task<FileClaim> create_file(Machine& machine) {
     const InodeId directory_id =
@@ -298,6 +334,8 @@ class Benchmark {
   const Buffer contents_ = Buffer::copy_from(std::string(kWriteBytes, 'x'));
   const std::shared_ptr<IdleObserver> observer_ = std::make_shared<IdleObserver>();
   std::map<PartitionId, InodeId> directory_ids_;
+  // Null without snapshots.
+  std::unique_ptr<Client> administrator_;
   std::deque<Machine> machines_;
   // Of the fault.
   TimePoint start_time_ = kNoDeadline;
@@ -373,6 +411,9 @@ int main(int argument_count, char** arguments) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--watched-share", settings.watched_share, "Logs that another client watches")
       ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--snapshot-interval", settings.snapshot_interval_seconds,
+                 "Seconds between snapshots of the root volume, which also gets quotas")
+      ->check(CLI::NonNegativeNumber);
   app.add_flag("--trace", settings.has_trace, "Log elections and slow writes");
   CLI11_PARSE(app, argument_count, arguments);
   return quorumfs::measure_faults(settings, fault_names);

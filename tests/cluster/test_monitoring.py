@@ -286,13 +286,15 @@ ALERT_INPUTS = {
     "NodeSlow": ("client_slow_nodes_total", "0+5x30", "0+1x30"),
     "DiskFailed": ("storage_failed_disks", "1x30", "0x30"),
     "CapacityLow": ("controller_writable_bytes", "14x30", "16x30"),
+    "SnapshotOverdue": ("volume_newest_snapshot_time_seconds", "0x30", "0+60x30"),
+    "SnapshotDamaged": ("volume_damaged_snapshots", "1x30", "0x30"),
 }
 
 
 @pytest.mark.parametrize("alert_name", ALERT_INPUTS)
 def test_each_fault_fires_only_its_alert(alert_name, tmp_path):
     values = {"controller_partitions": "2x30", 'redundancy_known{partition="0"}': "1x30",
-              "controller_capacity_bytes": "100x30"}
+              "controller_capacity_bytes": "100x30", "volume_snapshot_interval_seconds": "120x30"}
     for name, (series, faulty_values, healthy_values) in ALERT_INPUTS.items():
         values[series] = faulty_values if name == alert_name else healthy_values
     (tmp_path / "test.yml").write_text(json.dumps({"rule_files": [str(RULES_PATH)], "tests": [{

@@ -1,8 +1,9 @@
 #include "admin/backup/backup.h"
 #include "cli/files/backup_source.h"
-#include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/mounted_inode.h"
+#include "cli/files/tree_operation.h"
+#include "client/copy/cluster_destination.h"
 #include "client/path_resolution.h"
 #include "io/runtime/blocking_pool.h"
 
@@ -49,7 +50,7 @@ class AdminRestorePathCommand final : public FileCommand {
 
     QFS_CO_RETURN_IF_ERROR(check_temporary_entries_allowed(client));
     const DestinationEntry partial = make_partial_entry(loop, entry.directory_id);
-    ClusterDestination destination(client, /*preserves_buffering=*/true);
+    ClusterDestination destination(client, {.preserves_buffering = true});
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation, /*preserves_metadata=*/true);
     Result<void> result = operation.finish(co_await copy.copy_entry(root, partial));

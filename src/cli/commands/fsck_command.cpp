@@ -23,6 +23,7 @@ void print_json_report(const ConsistencyReport& report) {
   }
   print_json({{"directory_count", report.directory_count},
               {"file_count", report.file_count},
+              {"snapshot_count", report.snapshot_count},
               {"extent_count", report.extent_count},
               {"extent_bytes", report.extent_bytes},
               {"referenced_segment_count", report.referenced_segment_count},
@@ -38,6 +39,8 @@ void print_text_report(const ConsistencyReport& report) {
   fmt::print("Checked {} directories, {} files, {} extents and {} segments: {} problems.\n",
              report.directory_count, report.file_count, report.extent_count,
              report.referenced_segment_count, report.problems.size());
+  if (report.snapshot_count > 0)
+    fmt::print("The check included {} snapshots.\n", report.snapshot_count);
   if (report.degraded_segment_count > 0) {
     fmt::print("{} segments are readable but lack shards; see `quorumfs backfill wait`.\n",
                report.degraded_segment_count);

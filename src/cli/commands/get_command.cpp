@@ -1,10 +1,12 @@
 #include <filesystem>
 
-#include "cli/files/cluster_tree.h"
+#include "cli/files/cluster_source.h"
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
-#include "client/path_resolution.h"
+#include "cli/files/tree_operation.h"
+#include "client/snapshots/snapshot_directory.h"
+#include "client/snapshots/snapshot_source.h"
 
 namespace quorumfs {
 namespace {
@@ -33,7 +35,13 @@ class GetCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await resolve_path(client, path_));
+    QFS_CO_ASSIGN_OR_RETURN(const ReadableInode inode,
+                            co_await resolve_readable_path(client, path_));
+    const FileAttributes& attributes = inode.attributes;
+    if (inode.snapshot_inode && SnapshotNode{*inode.snapshot_inode}.is_snapshot_list()) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} lists snapshots; name one of them",
+                           path_);
+    }
     if (attributes.is_directory() && (!options_.is_recursive || local_path_ == "-")) {
       co_return make_error(ErrorCode::kIsDirectory,
                            "{} is a directory; use -r and a local directory", path_);
@@ -43,17 +51,22 @@ class GetCommand final : public FileCommand {
     if (copies_into_directory && has_base_name(path_)) {
       local_path_ = join_path(local_path_, get_base_name(path_));
     }
-    if (attributes.is_directory())
+    if (attributes.is_directory() && !inode.snapshot_inode)
       QFS_CO_RETURN_IF_ERROR(check_outside_source(local_path_, attributes));
     // Such a destination keeps its own metadata. /dev/stdout is a symlink.
     const bool is_written_in_place = local_path_ == "-" || fs::is_other(local_path_, ignored) ||
                                      fs::is_symlink(local_path_, ignored) ||
                                      (copies_into_directory && !has_base_name(path_));
 
-    ClusterSource source(client);
-    LocalDestination destination(loop);
+    std::unique_ptr<TreeSource> source;
+    if (inode.snapshot_inode) {
+      source = std::make_unique<SnapshotSource>(client, inode.snapshot_inode->snapshot);
+    } else {
+      source = std::make_unique<ClusterSource>(client);
+    }
+    LocalDestination destination(loop, /*has_live_source=*/!inode.snapshot_inode);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
-    TreeCopy copy(source, destination, operation,
+    TreeCopy copy(*source, destination, operation,
                   attributes.is_directory() || (options_.is_recursive && !is_written_in_place));
     const SourceEntry root{path_, attributes};
     if (attributes.is_directory() && is_written_in_place) {

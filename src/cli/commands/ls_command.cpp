@@ -2,7 +2,7 @@
 #include "cli/files/file_command.h"
 #include "cli/output.h"
 #include "client/directory_reader.h"
-#include "client/path_resolution.h"
+#include "client/snapshots/snapshot_directory.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -42,15 +42,15 @@ class ListCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    Result<FileAttributes> target = co_await resolve_path(client, path_);
+    Result<ReadableInode> target = co_await resolve_readable_path(client, path_);
     if (!target && is_unresolvable_path(target.error())) {
-      target = co_await resolve_path(client, path_, FinalSymlink::kDoNotFollow);
+      target = co_await resolve_readable_path(client, path_, FinalSymlink::kDoNotFollow);
     }
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, std::move(target));
+    QFS_CO_ASSIGN_OR_RETURN(const ReadableInode inode, std::move(target));
+    const FileAttributes& attributes = inode.attributes;
     if (is_json_) fmt::print("[");
     if (attributes.is_directory()) {
-      QFS_CO_RETURN_IF_ERROR(
-          add_path_to_error(path_, co_await print_directory(client, attributes.handle.inode_id)));
+      QFS_CO_RETURN_IF_ERROR(co_await print_directory(client, inode));
     } else {
       print_entry({.name = get_base_name(path_), .attributes = attributes});
     }
@@ -58,19 +58,20 @@ class ListCommand final : public FileCommand {
     co_return Result<void>{};
   }
 
-  Task<Result<void>> print_directory(Client& client, InodeId directory_id) {
+  Task<Result<void>> print_directory(Client& client, const ReadableInode& directory) {
     const bool needs_attributes = is_long_ || is_json_;
     Result<void> result;
-    for (DirectoryReader reader(directory_id, needs_attributes); reader.has_more();) {
-      QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries,
-                              co_await reader.read_page(client));
+    const EntryPageReader read_page =
+        make_readable_page_reader(client, path_, directory, needs_attributes);
+    while (true) {
+      QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries, co_await read_page());
+      if (entries.empty()) co_return add_path_to_error(path_, result);
       if (needs_attributes) {
         if (auto completed = co_await complete_attributes(client, entries); !completed)
           result = std::move(completed);
       }
       for (const DirectoryEntry& entry : entries) print_entry(entry);
     }
-    co_return result;
   }
 
   void print_entry(const DirectoryEntry& entry) {

@@ -1,11 +1,32 @@
-#include "cli/files/cluster_tree.h"
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
+#include "cli/files/tree_operation.h"
+#include "client/copy/cluster_destination.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
 namespace {
+
+// Its source may be on a mount of the same cluster.
+class UploadDestination final : public ClusterDestination {
+ public:
+  explicit UploadDestination(Client& client)
+      : ClusterDestination(client, {.default_inode = make_owned_inode(ACCESSPERMS)}),
+        client_(client) {}
+
+  Task<Result<bool>> is_same_directory(SourceEntry source, std::string path,
+                                       InodeId directory_id) override {
+    if (source.attributes.handle.inode_id != directory_id) co_return false;
+    QFS_CO_ASSIGN_OR_RETURN(
+        const FileAttributes directory,
+        add_path_to_error(path, co_await client_.get_attributes({directory_id, 0})));
+    co_return is_mounted_inode(source.path, directory);
+  }
+
+ private:
+  Client& client_;
+};
 
 class PutCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
@@ -21,7 +42,7 @@ class PutCommand final : public FileCommand {
       co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", source_path_);
     }
     LocalSource source(loop);
-    ClusterDestination destination(client);
+    UploadDestination destination(client);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation,
                   options_.is_recursive && root.attributes.link_count > 0);

@@ -1,7 +1,7 @@
 #include "cli/files/attribute_format.h"
 #include "cli/files/file_command.h"
 #include "cli/output.h"
-#include "client/path_resolution.h"
+#include "client/snapshots/snapshot_directory.h"
 
 namespace quorumfs {
 namespace {
@@ -14,14 +14,13 @@ class StatCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                            co_await resolve_path(client, path_, FinalSymlink::kDoNotFollow));
+    QFS_CO_ASSIGN_OR_RETURN(
+        const ReadableInode inode,
+        co_await resolve_readable_path(client, path_, FinalSymlink::kDoNotFollow));
+    const FileAttributes& attributes = inode.attributes;
     Json report = {{"path", path_}};
     report.update(describe_attributes(attributes));
-    if (attributes.is_symlink()) {
-      QFS_CO_ASSIGN_OR_RETURN(report["target"],
-                              co_await client.read_symlink(attributes.handle.inode_id));
-    }
+    if (attributes.is_symlink()) report["target"] = attributes.symlink_target;
     if (is_json_) {
       print_json(report);
       co_return Result<void>{};

@@ -34,12 +34,14 @@ std::string format_file_mode(uint32_t mode) {
   return text;
 }
 
+const char* get_file_type_name(uint32_t mode) { return get_file_type(mode).name; }
+
 std::string format_timestamp(int64_t time_ns) {
   return fmt::format("{:%FT%TZ}", fmt::gmtime(time_ns / 1'000'000'000));
 }
 
 Json describe_attributes(const FileAttributes& attributes) {
-  return {{"type", get_file_type(attributes.mode).name},
+  return {{"type", get_file_type_name(attributes.mode)},
           {"size", attributes.size},
           {"permissions", fmt::format("{:04o}", attributes.mode & 07777)},
           {"uid", attributes.uid},

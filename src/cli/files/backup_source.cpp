@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_split.h>
 
-#include "cli/files/cluster_tree.h"
+#include "cli/files/cluster_source.h"
 #include "cli/files/file_command.h"
 #include "client/attribute_conversion.h"
 #include "metadata/queries/partition_queries.h"

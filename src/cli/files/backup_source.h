@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/backup/backup_namespace.h"
-#include "cli/files/tree_copy.h"
+#include "client/copy/tree_copy.h"
 #include "client/data/data_path.h"
 #include "client/data/remote_segment_directory.h"
 

@@ -1,4 +1,5 @@
-#include "cli/files/cluster_tree.h"
+#include "cli/files/cluster_source.h"
+
 #include "cli/files/file_command.h"
 #include "maintenance/file_extents.h"
 

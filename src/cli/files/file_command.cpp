@@ -25,19 +25,21 @@ const mode_t kUmask = read_umask();
 }  // namespace
 
 Result<void> FileCommand::run() {
-  QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));
-  if (get_required_access() == Access::kNode)
-    QFS_RETURN_IF_ERROR(select_node_key(config, config_path_));
   EventLoop loop;
-  QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
-                       create_configured_network(loop, config));
-  Client client(loop, *network, config.seeds, config.options);
-  return loop.run_task(connect_and_run(loop, client));
+  return loop.run_task(
+      run_with_new_client(loop, config_path_, get_required_access(),
+                          [&](Client& client) { return run_with_client(loop, client); }));
 }
 
-Task<Result<void>> FileCommand::connect_and_run(EventLoop& loop, Client& client) {
+Task<Result<void>> run_with_new_client(EventLoop& loop, std::string config_path, Access access,
+                                       std::function<Task<Result<void>>(Client&)> function) {
+  QFS_CO_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  if (access == Access::kNode) QFS_CO_RETURN_IF_ERROR(select_node_key(config, config_path));
+  QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
+                          create_configured_network(loop, config));
+  Client client(loop, *network, config.seeds, config.options);
   QFS_CO_RETURN_IF_ERROR(co_await client.connect(loop.get_time() + kConnectTimeout));
-  const Result<void> result = co_await run_with_client(loop, client);
+  const Result<void> result = co_await function(client);
   co_await client.shut_down(loop.get_time() + kShutdownTimeout);
   co_return result;
 }

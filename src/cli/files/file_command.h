@@ -25,10 +25,12 @@ class FileCommand : public Command {
   virtual Task<Result<void>> run_with_client(EventLoop& loop, Client& client) = 0;
 
  private:
-  Task<Result<void>> connect_and_run(EventLoop& loop, Client& client);
-
   std::string config_path_;
 };
+
+// Connects to the cluster of `config_path`, runs `function` and shuts the client down.
+Task<Result<void>> run_with_new_client(EventLoop& loop, std::string config_path, Access access,
+                                       std::function<Task<Result<void>>(Client&)> function);
 
 // Returns a template with the process's user and group, and `permissions` less its umask.
 InodeTemplate make_owned_inode(uint32_t permissions);

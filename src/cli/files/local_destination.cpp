@@ -16,11 +16,6 @@
 namespace quorumfs {
 namespace {
 
-timespec to_timespec(int64_t time_ns) {
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
-  return {seconds.count(), (Duration(time_ns) - seconds).count()};
-}
-
 // Writing to an existing entry instead could change a file outside the tree, through a link.
 Result<void> remove_existing_entry(const std::string& path) {
   if (unlink(path.c_str()) == 0 || errno == ENOENT) return {};
@@ -45,7 +40,8 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
   if (!attributes.is_symlink() && chmod(path.c_str(), mode) != 0) {
     return make_system_error(errno, "chmod " + path);
   }
-  const std::array times{to_timespec(attributes.atime_ns), to_timespec(attributes.mtime_ns)};
+  const std::array times{to_file_timespec(attributes.atime_ns),
+                         to_file_timespec(attributes.mtime_ns)};
   if (utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) != 0) {
     return make_system_error(errno, "utimensat " + path);
   }
@@ -136,6 +132,7 @@ Result<void> create_writable_directory(const std::string& path) {
 
 Task<Result<InodeId>> LocalDestination::store_file(DestinationEntry entry, CopiedMetadata metadata,
                                                    ContentsWriter write_contents) {
+  if (!has_live_source_) metadata.attributes.handle = {};
   std::optional<LocalReplacement> replacement;
   QFS_CO_ASSIGN_OR_RETURN(const std::shared_ptr<LocalFile> file, co_await pool_.run_call([&] {
     return create_file(entry.path, metadata, replacement);
@@ -169,7 +166,7 @@ Task<Result<InodeId>> LocalDestination::store_special_file(DestinationEntry entr
                          "the source of {} is not a file, directory or symlink", entry.path);
   }
   co_return co_await pool_.run_call([&]() -> Result<InodeId> {
-    QFS_RETURN_IF_ERROR(check_not_source(entry.path, metadata.attributes));
+    if (has_live_source_) QFS_RETURN_IF_ERROR(check_not_source(entry.path, metadata.attributes));
     const LocalReplacement replacement(entry.path);
     if (symlink(metadata.attributes.symlink_target.c_str(),
                 replacement.get_temporary_path().c_str()) != 0) {
@@ -201,6 +198,7 @@ Task<Result<InodeId>> LocalDestination::create_directory(DestinationEntry entry,
 
 Task<Result<bool>> LocalDestination::is_same_directory(SourceEntry source, std::string path,
                                                        InodeId directory_id) {
+  if (!has_live_source_) co_return false;
   co_return co_await pool_.run_call([=] { return is_mounted_inode(path, source.attributes); });
 }
 

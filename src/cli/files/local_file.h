@@ -8,8 +8,15 @@
 #include "common/buffer.h"
 #include "common/range_set.h"
 #include "common/result.h"
+#include "common/time.h"
 
 namespace quorumfs {
+
+// `time_ns` may be negative.
+inline timespec to_file_timespec(int64_t time_ns) {
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(Duration(time_ns));
+  return {seconds.count(), (Duration(time_ns) - seconds).count()};
+}
 
 // A file or pipe of this machine, accessed sequentially with blocking calls. The path "-" selects
 // standard input or output.

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "cli/files/tree_copy.h"
+#include "client/copy/tree_copy.h"
 #include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
@@ -40,7 +40,9 @@ class LocalSource final : public TreeSource {
 // setgid bits of files.
 class LocalDestination final : public TreeDestination {
  public:
-  explicit LocalDestination(EventLoop& loop) : pool_(loop, kMaxLocalThreadCount) {}
+  // With `has_live_source`, it refuses to replace the source of a copy on a mount.
+  LocalDestination(EventLoop& loop, bool has_live_source)
+      : pool_(loop, kMaxLocalThreadCount), has_live_source_(has_live_source) {}
 
   bool needs_ordered_writes() const override { return true; }
   Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
@@ -57,6 +59,7 @@ class LocalDestination final : public TreeDestination {
 
  private:
   BlockingPool pool_;
+  const bool has_live_source_;
 };
 
 }  // namespace quorumfs

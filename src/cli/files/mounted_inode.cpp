@@ -9,13 +9,10 @@
 #include "mount_table/mount_table.h"
 
 namespace quorumfs {
-namespace {
 
 bool is_same_time(const timespec& time, int64_t time_ns) {
   return __int128_t{time.tv_sec} * std::nano::den + time.tv_nsec == time_ns;
 }
-
-}  // namespace
 
 // A mount shows the cluster's inode numbers. The access time, which reads do not change, separates
 // equal numbers of other FUSE file systems. It is 0 for the root of every cluster.

@@ -6,6 +6,8 @@
 
 namespace quorumfs {
 
+bool is_same_time(const timespec& time, int64_t time_ns);
+
 // Returns whether `local_path` leads to `inode` on a mount. `flags` is 0 or O_NOFOLLOW.
 bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode, int flags = 0);
 // Returns `path` without a leading mount point that shows `root`.

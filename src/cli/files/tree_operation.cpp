@@ -30,9 +30,10 @@ Task<void> TreeOperation::print_progress_periodically() {
 
 void TreeOperation::print_progress() const {
   const double seconds = to_seconds(runtime_.get_time() - start_time_);
-  fmt::print(stderr, "{:.1f} s: {} entries ({:.0f}/s), {} ({}/s)\n", seconds, get_entry_count(),
-             static_cast<double>(get_entry_count()) / seconds, format_byte_count(byte_count_),
-             format_byte_count(static_cast<uint64_t>(static_cast<double>(byte_count_) / seconds)));
+  fmt::print(
+      stderr, "{:.1f} s: {} entries ({:.0f}/s), {} ({}/s)\n", seconds, get_entry_count(),
+      static_cast<double>(get_entry_count()) / seconds, format_byte_count(get_byte_count()),
+      format_byte_count(static_cast<uint64_t>(static_cast<double>(get_byte_count()) / seconds)));
 }
 
 }  // namespace quorumfs

@@ -30,7 +30,6 @@ class TreeOperation : public TreeWalk {
   // Progress goes to standard error each second.
   TreeOperation(Runtime& runtime, size_t file_concurrency, bool show_progress);
 
-  void add_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
   // Returns `root_result`, or else an error if any task has failed.
   Result<void> finish(Result<void> root_result) const;
 
@@ -40,7 +39,6 @@ class TreeOperation : public TreeWalk {
 
   Runtime& runtime_;
   const TimePoint start_time_;
-  uint64_t byte_count_ = 0;
   bool has_printed_progress_ = false;
   TaskScope scope_;
 };

@@ -7,6 +7,7 @@
 #include "client/metadata_session.h"
 #include "client/path_resolution.h"
 #include "common/stripe_geometry.h"
+#include "protocol/file_extent.h"
 
 namespace quorumfs {
 namespace {
@@ -35,6 +36,8 @@ DirectoryEntry to_snapshot_entry(const proto::DirectoryEntry& stored_entry) {
 
 Task<Result<Response>> SnapshotReader::send_query(SnapshotInode inode, Request request) const {
   if (inode.is_nested_volume) {
+    if (request.has_extents())
+      co_return make_error(ErrorCode::kIsDirectory, "inode_id={} is a volume", inode.inode_id);
     Response response;
     response.mutable_attributes()->set_inode_id(inode.inode_id);
     response.mutable_attributes()->set_volume_id(inode.inode_id);
@@ -106,11 +109,26 @@ Task<Result<std::map<std::string, std::string>>> SnapshotReader::read_extended_a
   co_return attributes;
 }
 
-Task<Result<Response>> SnapshotReader::read_extent_page(SnapshotInode file, Range range) const {
+Task<Result<Response>> SnapshotReader::read_extent_page(SnapshotInode file, Range range,
+                                                        SnapshotId min_birth_id) const {
   Request request;
+  request.mutable_extents()->set_min_birth_id(min_birth_id);
   request.mutable_extents()->set_offset(range.begin);
   request.mutable_extents()->set_length(range.get_length());
   return send_query(file, std::move(request));
+}
+
+Task<Result<RangeSet>> SnapshotReader::list_data_ranges(SnapshotInode file,
+                                                        SnapshotId min_birth_id) const {
+  RangeSet ranges;
+  for (Range range{0, kMaxFileSize}; range.begin < range.end;) {
+    QFS_CO_ASSIGN_OR_RETURN(const Response page,
+                            co_await read_extent_page(file, range, min_birth_id));
+    for (const auto& extent : page.extents())
+      ranges.add(FileExtent::from_proto(extent).get_range());
+    range = {page.end_offset(), page.attributes().size()};
+  }
+  co_return ranges;
 }
 
 Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offset,

@@ -40,8 +40,11 @@ class SnapshotReader {
   Task<Result<std::map<std::string, std::string>>> read_extended_attributes(
       SnapshotInode inode) const;
   // Returns the extents of a non-empty prefix of `range`.
-  Task<Result<proto::QuerySnapshotResponse>> read_extent_page(SnapshotInode file,
-                                                              Range range) const;
+  Task<Result<proto::QuerySnapshotResponse>> read_extent_page(SnapshotInode file, Range range,
+                                                              SnapshotId min_birth_id = 0) const;
+  // Returns the parts of the file that are not holes, and were written after the snapshot
+  // `min_birth_id`.
+  Task<Result<RangeSet>> list_data_ranges(SnapshotInode file, SnapshotId min_birth_id = 0) const;
   Task<Result<Buffer>> read_file(SnapshotInode file, uint64_t offset, uint64_t length) const;
 
  private:

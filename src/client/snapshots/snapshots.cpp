@@ -65,6 +65,14 @@ Task<Result<Record>> find_snapshot(Client& client, VolumeId volume_id, std::stri
                        absl::CHexEscape(name));
 }
 
+Task<Result<SnapshotId>> find_intact_snapshot(Client& client, VolumeId volume_id,
+                                              std::string name) {
+  QFS_CO_ASSIGN_OR_RETURN(const Record record, co_await find_snapshot(client, volume_id, name));
+  if (!record.is_damaged()) co_return record.snapshot_id();
+  co_return make_error(ErrorCode::kCorruption, "snapshot \"{}\" is damaged",
+                       absl::CHexEscape(name));
+}
+
 Task<Result<void>> create_snapshot(Client& client, VolumeId volume_id, std::string name,
                                    Duration timeout) {
   Request request = make_request(client, volume_id, std::move(name));
@@ -76,6 +84,13 @@ Task<Result<void>> delete_snapshot(Client& client, VolumeId volume_id, std::stri
   Request request = make_request(client, volume_id, std::move(name));
   request.mutable_delete_snapshot();
   return change_snapshots(client, std::move(request), client.get_operation_deadline());
+}
+
+Task<Result<void>> delete_snapshot_unless_held(Client& client, VolumeId volume_id,
+                                               std::string name) {
+  const Result<void> result = co_await delete_snapshot(client, volume_id, std::move(name));
+  if (has_error(result, ErrorCode::kBusy) || has_error(result, ErrorCode::kNotFound)) co_return {};
+  co_return result;
 }
 
 Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name,

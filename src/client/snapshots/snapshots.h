@@ -14,6 +14,8 @@ Task<Result<proto::SnapshotList>> list_snapshots(Client& client, VolumeId volume
 // Errors: kNotFound.
 Task<Result<proto::SnapshotRecord>> find_snapshot(Client& client, VolumeId volume_id,
                                                   std::string name);
+// Errors: kNotFound; kCorruption if it is damaged.
+Task<Result<SnapshotId>> find_intact_snapshot(Client& client, VolumeId volume_id, std::string name);
 
 // Repeats rounds until the snapshot is listed. Errors: kAlreadyExists; kNoSpace beyond
 // kMaxSnapshotCount; kBusy during a conversion; kDeadlineExceeded, after which the last round may
@@ -22,6 +24,9 @@ Task<Result<void>> create_snapshot(Client& client, VolumeId volume_id, std::stri
                                    Duration timeout = kDefaultSnapshotTimeout);
 // Space is freed in the background. Errors: kNotFound; kBusy, which names the holders.
 Task<Result<void>> delete_snapshot(Client& client, VolumeId volume_id, std::string name);
+// An absent snapshot is no error either.
+Task<Result<void>> delete_snapshot_unless_held(Client& client, VolumeId volume_id,
+                                               std::string name);
 
 // These two are idempotent. Errors: kNotFound.
 Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string name,

@@ -38,6 +38,9 @@ class TreeWalk {
   // The entries that have been processed without an error.
   uint64_t get_entry_count() const { return entry_count_; }
   void add_to_entry_count(uint64_t entry_count) { entry_count_ += entry_count; }
+  // The file data that has been copied.
+  uint64_t get_byte_count() const { return byte_count_; }
+  void add_bytes(uint64_t byte_count) { byte_count_ += byte_count; }
   uint64_t get_error_count() const { return error_count_; }
   // Returns `root_result`, or else the last error of an entry.
   Result<void> get_result(Result<void> root_result) const;
@@ -59,6 +62,7 @@ class TreeWalk {
   Semaphore directory_limit_;
   std::map<PartitionId, Semaphore> batch_limits_;
   uint64_t entry_count_ = 0;
+  uint64_t byte_count_ = 0;
   uint64_t error_count_ = 0;
   Error last_error_;
 };

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "client/snapshots/snapshot_reader.h"
+#include "client/snapshots/snapshot_directory.h"
 
 namespace quorumfs {
 
@@ -14,21 +14,14 @@ inline constexpr fuse_ino_t kSnapshotNodeBit = fuse_ino_t{1} << 63;
 
 inline bool is_snapshot_node(fuse_ino_t node_id) { return (node_id & kSnapshotNodeBit) != 0; }
 
-// A `.snapshots` directory, or a file or directory below one.
-struct SnapshotNode {
-  // `inode` then has the volume and the id of the live directory.
-  bool is_snapshot_list() const { return inode.snapshot.snapshot_id == 0; }
-
-  SnapshotInode inode;
-  FileAttributes attributes;
-};
-
 // The entries that one descriptor has listed. The offset of an entry is its index.
 struct SnapshotListing {
   struct Entry {
     std::string name;
     SnapshotInode inode;
     uint32_t file_type = 0;
+    // Absent if the kernel has to look the entry up, or has already received them.
+    std::shared_ptr<const FileAttributes> attributes;
   };
 
   std::vector<Entry> entries;

@@ -1,8 +1,6 @@
 #include "fuse/snapshots/snapshot_requests.h"
 
-#include "client/snapshots/snapshots.h"
 #include "fuse/nodes/attribute_replies.h"
-#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {
@@ -12,7 +10,6 @@ using Handler = KernelRequest::Handler;
 // Of `.snapshots` and of the names in it.
 constexpr Duration kNameTimeout = 1s;
 constexpr Duration kContentsTimeout = 10min;
-constexpr size_t kListingConcurrency = 32;
 
 SnapshotNode get_node(fuse_req_t request, fuse_ino_t node_id) {
   return KernelSession::get_context(request).snapshot_nodes.get_node(node_id);
@@ -30,38 +27,31 @@ struct stat make_status(const SnapshotNode& node) {
   return status;
 }
 
-SnapshotInode select_snapshot(SnapshotInode directory, const proto::SnapshotRecord& record) {
-  directory.snapshot.snapshot_id = record.snapshot_id();
-  return directory;
+// Adds a reference to the node.
+fuse_entry_param make_entry(SnapshotNodeTable& nodes, fuse_ino_t parent_id, std::string name,
+                            const SnapshotNode& node, Duration entry_timeout) {
+  return {.ino = nodes.add_reference(parent_id, std::move(name), node),
+          .attr = make_status(node),
+          .attr_timeout = to_seconds(kContentsTimeout),
+          .entry_timeout = to_seconds(entry_timeout)};
 }
 
 Result<void> reply_with_node(KernelRequest& request, fuse_ino_t parent_id, std::string name,
                              const SnapshotNode& node, Duration entry_timeout) {
   SnapshotNodeTable& nodes = request.get_context().snapshot_nodes;
-  const fuse_entry_param entry{.ino = nodes.add_reference(parent_id, std::move(name), node),
-                               .attr = make_status(node),
-                               .attr_timeout = to_seconds(kContentsTimeout),
-                               .entry_timeout = to_seconds(entry_timeout)};
+  const fuse_entry_param entry = make_entry(nodes, parent_id, std::move(name), node, entry_timeout);
   if (fuse_reply_entry(request.get_raw_request(), &entry) != 0)
     nodes.remove_references(entry.ino, 1);
   return {};
 }
 
 Handler handle_lookup(KernelRequest& request, fuse_ino_t parent_id, std::string name) {
-  Client& client = request.get_context().client;
-  const SnapshotReader reader(client);
   const SnapshotNode parent = get_node(request.get_raw_request(), parent_id);
-  if (!parent.is_snapshot_list()) {
-    QFS_CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
-                            co_await reader.look_up_entry(parent.inode, name));
-    co_return reply_with_node(request, parent_id, name,
-                              {parent.inode.get_child(entry), *entry.attributes}, kContentsTimeout);
-  }
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
-                          co_await find_snapshot(client, parent.inode.snapshot.volume_id, name));
-  SnapshotNode node{select_snapshot(parent.inode, record)};
-  QFS_CO_ASSIGN_OR_RETURN(node.attributes, co_await reader.get_attributes(node.inode));
-  co_return reply_with_node(request, parent_id, name, node, kNameTimeout);
+  QFS_CO_ASSIGN_OR_RETURN(
+      const SnapshotNode node,
+      co_await look_up_snapshot_node(request.get_context().client, parent.inode, name));
+  co_return reply_with_node(request, parent_id, name, node,
+                            parent.is_snapshot_list() ? kNameTimeout : kContentsTimeout);
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
@@ -139,27 +129,6 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   fuse_reply_err(request, 0);
 }
 
-// Returns the snapshots that have `directory`.
-Task<Result<std::vector<SnapshotListing::Entry>>> list_versions(Client& client,
-                                                                SnapshotInode directory) {
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
-                          co_await list_snapshots(client, directory.snapshot.volume_id));
-  std::vector<SnapshotListing::Entry> entries(list.snapshots_size());
-  const auto add_version = [&](size_t index) -> Task<Result<void>> {
-    const proto::SnapshotRecord& record = list.snapshots(static_cast<int>(index));
-    const SnapshotInode inode = select_snapshot(directory, record);
-    const Result<FileAttributes> attributes = co_await SnapshotReader(client).get_attributes(inode);
-    if (has_error(attributes, ErrorCode::kNotFound) || has_error(attributes, ErrorCode::kFileGone))
-      co_return {};
-    entries[index] = {record.name(), inode, S_IFDIR};
-    co_return attributes.map([](const FileAttributes&) {});
-  };
-  QFS_CO_RETURN_IF_ERROR(
-      co_await run_until_error(entries.size(), kListingConcurrency, add_version));
-  std::erase_if(entries, [](const SnapshotListing::Entry& entry) { return entry.name.empty(); });
-  co_return entries;
-}
-
 Task<Result<void>> load_next_page(Client& client, SnapshotNode directory,
                                   SnapshotListing& listing) {
   auto& entries = listing.entries;
@@ -167,8 +136,9 @@ Task<Result<void>> load_next_page(Client& client, SnapshotNode directory,
     entries = {{".", directory.inode, S_IFDIR},
                {"..", {directory.inode.snapshot, directory.attributes.parent_id}, S_IFDIR}};
   if (directory.is_snapshot_list()) {
-    QFS_CO_ASSIGN_OR_RETURN(const auto versions, co_await list_versions(client, directory.inode));
-    entries.insert(entries.end(), versions.begin(), versions.end());
+    QFS_CO_ASSIGN_OR_RETURN(const auto versions,
+                            co_await list_directory_versions(client, directory.inode));
+    for (const auto& [name, node] : versions) entries.push_back({name, node.inode, S_IFDIR});
     listing.has_more = false;
     co_return {};
   }
@@ -178,17 +148,20 @@ Task<Result<void>> load_next_page(Client& client, SnapshotNode directory,
       co_await SnapshotReader(client).read_directory(directory.inode, last_name));
   for (const DirectoryEntry& entry : page) {
     entries.push_back({entry.name, directory.inode.get_child(entry), entry.file_type});
+    if (entry.attributes)
+      entries.back().attributes = std::make_shared<FileAttributes>(*entry.attributes);
   }
   listing.has_more = !page.empty();
   co_return {};
 }
 
-// A reply to READDIRPLUS has no nodes either, so the kernel looks each entry up.
 template <bool kIsPlus>
 Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer_size, off_t offset,
                        fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<SnapshotListing> listing = context.snapshot_listings.at(file.fh);
+  // After rewinddir(3), `.snapshots` shows the present snapshots.
+  if (offset == 0) *listing = {};
   while (std::cmp_greater_equal(offset, listing->entries.size()) && listing->has_more) {
     QFS_CO_RETURN_IF_ERROR(co_await load_next_page(
         context.client, context.snapshot_nodes.get_node(node_id), *listing));
@@ -196,22 +169,34 @@ Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
   size_t used_size = 0;
+  std::vector<fuse_ino_t> node_ids;
   while (std::cmp_less(offset, listing->entries.size())) {
-    const SnapshotListing::Entry& entry = listing->entries[offset++];
+    SnapshotListing::Entry& entry = listing->entries[offset++];
     fuse_entry_param parameters{};
     parameters.attr.st_ino = get_inode_number(entry.inode);
     parameters.attr.st_mode = entry.file_type;
     char* destination = buffer.data() + used_size;
     const size_t available_size = buffer_size - used_size;
-    const size_t entry_size = kIsPlus
-                                  ? fuse_add_direntry_plus(raw_request, destination, available_size,
-                                                           entry.name.c_str(), &parameters, offset)
-                                  : fuse_add_direntry(raw_request, destination, available_size,
-                                                      entry.name.c_str(), &parameters.attr, offset);
+    const auto add_entry = [&] {
+      return kIsPlus ? fuse_add_direntry_plus(raw_request, destination, available_size,
+                                              entry.name.c_str(), &parameters, offset)
+                     : fuse_add_direntry(raw_request, destination, available_size,
+                                         entry.name.c_str(), &parameters.attr, offset);
+    };
+    const size_t entry_size = add_entry();
     if (entry_size > available_size) break;
     used_size += entry_size;
+    if (const auto attributes = std::move(entry.attributes); kIsPlus && attributes) {
+      parameters = make_entry(context.snapshot_nodes, node_id, entry.name,
+                              {entry.inode, *attributes}, kContentsTimeout);
+      node_ids.push_back(parameters.ino);
+      add_entry();
+    }
   }
-  fuse_reply_buf(raw_request, buffer.data(), used_size);
+  if (fuse_reply_buf(raw_request, buffer.data(), used_size) != 0) {
+    for (const fuse_ino_t added_id : node_ids)
+      context.snapshot_nodes.remove_references(added_id, 1);
+  }
   co_return Result<void>{};
 }
 
@@ -262,18 +247,9 @@ fuse_lowlevel_ops make_snapshot_operations() {
 
 Handler reply_with_snapshot_directory(KernelRequest& request, fuse_ino_t parent_id) {
   MountContext& context = request.get_context();
-  QFS_CO_ASSIGN_OR_RETURN(
-      const FileAttributes directory,
-      co_await context.client.get_attributes(context.nodes.get_node(parent_id)->handle));
-  proto::SnapshotList list;
-  if (context.client.get_cluster_view().check_feature(kVolumesFeature)) {
-    QFS_CO_ASSIGN_OR_RETURN(list, co_await list_snapshots(context.client, directory.volume_id));
-  }
-  if (list.snapshots().empty())
-    co_return make_error(ErrorCode::kNotFound, "the volume has no snapshots");
-  const SnapshotNode node{
-      {{directory.volume_id}, directory.handle.inode_id},
-      {.mode = S_IFDIR | 0555, .link_count = 1, .parent_id = directory.handle.inode_id}};
+  const FileHandle directory = context.nodes.get_node(parent_id)->handle;
+  QFS_CO_ASSIGN_OR_RETURN(const SnapshotNode node,
+                          co_await open_snapshot_list(context.client, directory));
   co_return reply_with_node(request, parent_id, std::string(kSnapshotDirectoryName), node,
                             kNameTimeout);
 }

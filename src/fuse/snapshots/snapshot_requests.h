@@ -5,8 +5,6 @@
 
 namespace quorumfs {
 
-inline constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
-
 // Answers a lookup of kSnapshotDirectoryName in a live directory that has no such entry.
 // Errors: kNotFound if its volume has no snapshots.
 KernelRequest::Handler reply_with_snapshot_directory(KernelRequest& request, fuse_ino_t parent_id);

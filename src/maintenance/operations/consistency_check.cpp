@@ -2,6 +2,7 @@
 
 #include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/operations/segment_check.h"
+#include "maintenance/operations/snapshot_check.h"
 #include "maintenance/operations/volume_check.h"
 #include "maintenance/partition_calls.h"
 
@@ -64,13 +65,17 @@ class ConsistencyCheck {
     if (report.problems.empty()) unreadable_files_.clear();
     if (const Result<void> result = co_await check_leases_migrated(group_client_, view_); !result)
       report.add_problem("unsettled_write_lease", "", result.error().message);
-    for (auto& [inode_id, description] : unreadable_files_) {
-      report.add_problem("unreadable_file", std::to_string(inode_id), std::move(description));
+    for (auto& [version, description] : unreadable_files_) {
+      report.add_problem(version.second ? "unreadable_snapshot_file" : "unreadable_file",
+                         std::to_string(version.first), std::move(description));
     }
     co_return report;
   }
 
  private:
+  // An inode, and whether only snapshots have the data.
+  using FileVersion = std::pair<InodeId, bool>;
+
   Task<Result<ConsistencyReport>> run_pass() {
     PartitionFindings total;
     const auto add_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
@@ -86,23 +91,28 @@ class ConsistencyCheck {
     for (const VolumeProblem& problem : find_volume_problems(total.names, catalog)) {
       total.report.add_problem(problem.kind, problem.description, problem.description);
     }
+    for (const auto& [volume_id, usage] : total.report.volume_usage) {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await check_snapshot_namespaces(group_client_, volume_id, total.report));
+    }
     QFS_CO_ASSIGN_OR_RETURN(suspects_.unreadable_ranges,
                             co_await check_segments(rpc_client_, group_client_, view_,
                                                     std::move(total.segment_bounds), total.report));
 
-    std::map<InodeId, uint64_t> unreadable_byte_counts;
-    for (const proto::FileExtent& suspect : total.suspect_extents) {
-      if (has_overlap(suspects_.unreadable_ranges, suspect.extent())) {
-        unreadable_byte_counts[suspect.inode_id()] += suspect.extent().length();
+    std::map<FileVersion, uint64_t> unreadable_byte_counts;
+    for (const SuspectExtent& suspect : total.suspect_extents) {
+      if (has_overlap(suspects_.unreadable_ranges, suspect.extent)) {
+        unreadable_byte_counts[{suspect.inode_id, suspect.is_preserved}] += suspect.extent.length();
       }
     }
     unreadable_files_.clear();
     suspects_.inode_ids.clear();
-    for (const auto& [inode_id, byte_count] : unreadable_byte_counts) {
+    for (const auto& [version, byte_count] : unreadable_byte_counts) {
+      const auto [inode_id, is_preserved] = version;
       suspects_.inode_ids.insert(inode_id);
-      unreadable_files_[inode_id] =
-          fmt::format("{} (inode {}): {} bytes cannot be read", total.names.get_path(inode_id),
-                      inode_id, byte_count);
+      unreadable_files_[version] =
+          fmt::format("{} (inode {}): {} bytes {}cannot be read", total.names.get_path(inode_id),
+                      inode_id, byte_count, is_preserved ? "that only snapshots have " : "");
     }
     co_return std::move(total.report);
   }
@@ -113,7 +123,7 @@ class ConsistencyCheck {
   PartitionChecker checker_;
   // Both are from the previous pass.
   CheckSuspects suspects_;
-  std::map<InodeId, std::string> unreadable_files_;
+  std::map<FileVersion, std::string> unreadable_files_;
 };
 
 }  // namespace

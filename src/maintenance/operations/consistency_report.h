@@ -27,6 +27,8 @@ struct ConsistencyReport {
 
   uint64_t directory_count = 0;
   uint64_t file_count = 0;
+  // Those whose namespace was checked.
+  uint64_t snapshot_count = 0;
   uint64_t extent_count = 0;
   // The live data: file sizes without holes.
   uint64_t extent_bytes = 0;

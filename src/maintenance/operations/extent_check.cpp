@@ -1,5 +1,7 @@
 #include "maintenance/operations/extent_check.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "common/stripe_geometry.h"
@@ -37,18 +39,30 @@ Task<Result<void>> ExtentCheck::read_file_extents(InodeId inode_id) {
 }
 
 Task<Result<void>> ExtentCheck::read_preserved_extents() {
-  proto::ScanPreservedExtentsRequest request;
+  proto::ScanPreservedRowsRequest request;
   do {
     QFS_CO_ASSIGN_OR_RETURN(
-        const proto::ScanPreservedExtentsResponse page,
-        co_await query_partition(group_client_, partition_id_, kScanPreservedExtents, request));
-    for (const proto::FileExtent& row : page.extents()) add_extent(row.inode_id(), row.extent());
+        const proto::ScanPreservedRowsResponse page,
+        co_await query_partition(group_client_, partition_id_, kScanPreservedRows, request));
+    for (const proto::FileExtent& row : page.extents())
+      add_extent(row.inode_id(), row.extent(), /*is_preserved=*/true);
+    const auto add_problems = [&](const char* kind, const auto& keys, const char* problem) {
+      for (const std::string& key : keys) {
+        const std::string description = fmt::format("partition {}: the row {} {}", partition_id_,
+                                                    absl::BytesToHexString(key), problem);
+        report_.add_problem(kind, description, description);
+      }
+    };
+    add_problems("snapshot_index_mismatch", page.unmatched_keys(),
+                 "lacks its preserved row or its index row");
+    add_problems("leaked_snapshot_row", page.leaked_keys(),
+                 "is in no snapshot, and is never erased");
     request.set_start_key(page.resume_key());
   } while (!request.start_key().empty());
   co_return Result<void>();
 }
 
-void ExtentCheck::add_extent(InodeId inode_id, const proto::Extent& extent) {
+void ExtentCheck::add_extent(InodeId inode_id, const proto::Extent& extent, bool is_preserved) {
   ++report_.extent_count;
   report_.extent_bytes += extent.length();
   if (extent.length() == 0 || extent.stripe_length() > kMaxStripeLength ||
@@ -60,9 +74,7 @@ void ExtentCheck::add_extent(InodeId inode_id, const proto::Extent& extent) {
   }
   stripe_ranges_[extent.segment_id()].push_back(get_stripe_range(extent));
   if (has_overlap(suspect_ranges_, extent)) {
-    proto::FileExtent& suspect = suspect_extents_.emplace_back();
-    suspect.set_inode_id(inode_id);
-    *suspect.mutable_extent() = extent;
+    suspect_extents_.push_back({inode_id, extent, is_preserved});
   }
 }
 

@@ -9,6 +9,13 @@
 
 namespace quorumfs {
 
+struct SuspectExtent {
+  InodeId inode_id = 0;
+  proto::Extent extent;
+  // Only snapshots have it.
+  bool is_preserved = false;
+};
+
 // Compares the extents of one partition's files and snapshots with its reverse index. It keeps 16
 // bytes per extent in memory.
 class ExtentCheck {
@@ -29,12 +36,12 @@ class ExtentCheck {
   // Complete after compare_reverse_index().
   const SegmentBounds& get_segment_bounds() const { return segment_bounds_; }
   // Returns the extents that overlap `suspect_ranges`.
-  const std::vector<proto::FileExtent>& get_suspect_extents() const { return suspect_extents_; }
+  const std::vector<SuspectExtent>& get_suspect_extents() const { return suspect_extents_; }
 
  private:
   Task<Result<void>> read_file_extents(InodeId inode_id);
   Task<Result<void>> read_preserved_extents();
-  void add_extent(InodeId inode_id, const proto::Extent& extent);
+  void add_extent(InodeId inode_id, const proto::Extent& extent, bool is_preserved = false);
   void compare_segment(SegmentId segment_id, const RangeSet& indexed_ranges, bool checks_leaks);
 
   GroupClient& group_client_;
@@ -45,7 +52,7 @@ class ExtentCheck {
   // removed when it is compared.
   std::map<SegmentId, std::vector<Range>> stripe_ranges_;
   SegmentBounds segment_bounds_;
-  std::vector<proto::FileExtent> suspect_extents_;
+  std::vector<SuspectExtent> suspect_extents_;
 };
 
 }  // namespace quorumfs

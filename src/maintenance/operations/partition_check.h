@@ -22,7 +22,7 @@ struct PartitionFindings {
   ConsistencyReport report;
   NamespaceCheck names;
   SegmentBounds segment_bounds;
-  std::vector<proto::FileExtent> suspect_extents;
+  std::vector<SuspectExtent> suspect_extents;
 };
 
 // Adds to `scanned_inode_count` as it proceeds. Errors: kUnavailable.

@@ -76,6 +76,8 @@ Result<proto::MutationResponse> convert_inode(const Mutation& mutation, InodeUpd
     proto::InodeAttributes& attributes = *inode.change_internal_state().mutable_attributes();
     attributes.set_volume_id(conversion.volume_id());
     attributes.set_is_converting(conversion.is_converting() && S_ISDIR(attributes.mode()));
+    inode.remove_directory_id(conversion.directory_id());
+    inode.add_directory_id(conversion.directory_id());
   }
   return make_attributes_response(inode);
 }

@@ -45,6 +45,7 @@ Result<proto::MutationResponse> add_link(const Mutation& mutation, InodeUpdate& 
     attributes.clear_owner_client_id();
   }
   attributes.set_link_count(attributes.link_count() + 1);
+  inode.add_directory_id(mutation.request.link_inode().directory_id());
   return make_attributes_response(inode);
 }
 

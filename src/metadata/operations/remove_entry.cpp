@@ -66,6 +66,9 @@ Result<void> authorize_removal(const Mutation& mutation, const InodeUpdate& inod
 Result<proto::MutationResponse> drop_link(const Mutation& mutation, InodeUpdate& inode) {
   proto::InodeAttributes& attributes = inode.change_attributes(mutation.time_ns);
   attributes.set_link_count(S_ISDIR(attributes.mode()) ? 0 : attributes.link_count() - 1);
+  inode.remove_directory_id(mutation.request.has_rename_entry()
+                                ? mutation.request.rename_entry().target_directory_id()
+                                : mutation.request.remove_entry().directory_id());
   if (attributes.link_count() == 0 && S_ISREG(attributes.mode()) &&
       attributes.allows_unlinked_writes() &&
       mutation.request.remove_entry().kept_inode_id() == attributes.inode_id()) {

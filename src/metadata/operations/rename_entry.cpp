@@ -112,9 +112,10 @@ void move_entry(proto::Transaction& transaction) {
 
 Result<proto::MutationResponse> move_inode(const Mutation& mutation, InodeUpdate& inode) {
   proto::InodeAttributes& attributes = inode.change_attributes(mutation.time_ns);
-  if (S_ISDIR(attributes.mode())) {
-    attributes.set_parent_id(mutation.request.rename_entry().target_directory_id());
-  }
+  const proto::RenameEntry& rename = mutation.request.rename_entry();
+  if (S_ISDIR(attributes.mode())) attributes.set_parent_id(rename.target_directory_id());
+  inode.remove_directory_id(rename.source_directory_id());
+  inode.add_directory_id(rename.target_directory_id());
   return make_attributes_response(inode);
 }
 

@@ -4,8 +4,10 @@
 #include "metadata/format_version.h"
 #include "metadata/proposal.h"
 #include "metadata/queries/query_registration.h"
+#include "metadata/snapshots/comparison_queries.h"
 #include "metadata/snapshots/snapshot_coordinator.h"
 #include "metadata/snapshots/snapshot_queries.h"
+#include "protocol/snapshot_diff_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -102,7 +104,8 @@ void register_snapshot_handlers(GroupHost& group_host) {
   register_query(group_host, kGetCut, &get_cut);
   register_query(group_host, kListSnapshots, &list_finished_snapshots);
   register_query(group_host, kQuerySnapshot, &query_snapshot);
-  register_query(group_host, kScanPreservedExtents, &scan_preserved_extents);
+  register_query(group_host, kScanPreservedRows, &check_preserved_rows);
+  register_query(group_host, kCompareSnapshots, &answer_comparison_query);
 }
 
 Task<void> maintain_snapshots(PartitionService& partition) {

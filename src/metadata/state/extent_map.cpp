@@ -96,7 +96,8 @@ void ExtentMap::scan_range(const proto::InodeRecord& inode, Range range,
 }
 
 uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id,
-                                        Range range, ExtentList& extents) const {
+                                        Range range, SnapshotId min_birth_id,
+                                        ExtentList& extents) const {
   int live_row_budget = kMaxExtentPageLength / 2;
   int preserved_row_budget = kMaxExtentPageLength / 2;
   std::vector<FileExtent> visible_extents;
@@ -104,7 +105,8 @@ uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, Snapsho
        list_sections(inode, {range.begin, std::min(range.end, inode.attributes().size())})) {
     if (section.range.begin >= range.end) break;
     extents_.scan_extents(section.layer, section.range, UINT64_MAX, [&](const FileExtent& extent) {
-      if (extents_.get_birth_id(section.layer, extent) < snapshot_id) {
+      const SnapshotId birth_id = extents_.get_birth_id(section.layer, extent);
+      if (birth_id >= min_birth_id && birth_id < snapshot_id) {
         visible_extents.push_back(extent.get_slice(section.range));
       }
       if (--live_row_budget > 0) return true;
@@ -115,7 +117,8 @@ uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, Snapsho
         section.layer, section.range.begin, [&](const PreservedExtent& preserved) {
           const uint64_t end = preserved.extent.get_end();
           const bool is_visible = preserved.lifetime.contains(snapshot_id);
-          if (is_visible) visible_extents.push_back(preserved.extent.get_slice(section.range));
+          if (is_visible && preserved.lifetime.birth_id >= min_birth_id)
+            visible_extents.push_back(preserved.extent.get_slice(section.range));
           if (--preserved_row_budget <= 0)
             range.end = std::min({range.end, section.range.end, end});
           // A visible extent can begin before an invisible one and end after it.

@@ -34,8 +34,9 @@ class ExtentMap {
 
   // Adds the extents that the snapshot has in a non-empty prefix of `range` to `extents`, in order
   // and trimmed. `inode` is the snapshot's version. Returns the end of that prefix.
+  // It omits the extents that were written before the snapshot `min_birth_id`.
   uint64_t read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id, Range range,
-                               ExtentList& extents) const;
+                               SnapshotId min_birth_id, ExtentList& extents) const;
 
   const RewriteHistory& get_rewrite_history() const { return rewrite_history_; }
 

@@ -5,6 +5,9 @@
 namespace quorumfs {
 namespace {
 
+// Part of the replicated logic.
+constexpr int kMaxDirectoryIdCount = 32;
+
 void add_to_entry_count(proto::InodeAttributes& directory, const proto::DirectoryEntry& entry,
                         int difference) {
   directory.set_size(directory.size() + difference);
@@ -131,6 +134,19 @@ void InodeUpdate::set_extended_attribute(const proto::SetExtendedAttribute& requ
   }
   record_->set_extended_attribute_count(attribute_count);
   record_->set_extended_attribute_bytes(value_bytes);
+}
+
+void InodeUpdate::add_directory_id(InodeId directory_id) {
+  if (tables_.has_feature(kVolumesFeature) && !is_directory(*record_) &&
+      record_->directory_ids_size() < kMaxDirectoryIdCount) {
+    record_->add_directory_ids(directory_id);
+  }
+}
+
+void InodeUpdate::remove_directory_id(InodeId directory_id) {
+  auto& directory_ids = *record_->mutable_directory_ids();
+  const auto found = std::ranges::find(directory_ids, directory_id);
+  if (found != directory_ids.end()) directory_ids.erase(found);
 }
 
 void InodeUpdate::retain_generation(int64_t time_ns) {

@@ -55,6 +55,9 @@ class InodeUpdate {
   // `attribute_count` and `value_bytes` are the inode's totals after the change.
   void set_extended_attribute(const proto::SetExtendedAttribute& request, uint32_t attribute_count,
                               uint32_t value_bytes, int64_t time_ns);
+  // These two maintain `directory_ids`, and ignore a directory.
+  void add_directory_id(InodeId directory_id);
+  void remove_directory_id(InodeId directory_id);
   // Moves the contents to a new inode that is retained for their readers, in constant time.
   void retain_generation(int64_t time_ns);
   // Empties the file and raises its generation. The new one is not frozen and has no writers.

@@ -105,6 +105,8 @@ void register_creator(const Mutation& mutation, InodeUpdate& inode) {
   if (creation.is_unnamed()) {
     inode.change_internal_state().set_is_linkable(true);
     inode.get_tables().retained_files.add_file(inode.get_record(), mutation.time_ns);
+  } else {
+    inode.add_directory_id(creation.directory_id());
   }
 }
 

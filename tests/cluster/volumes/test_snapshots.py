@@ -12,10 +12,11 @@ import uuid
 
 import pytest
 
+from browser import open_page
 from library_support import quorumfs
 from local_cluster import wait_until
-from mount_support import expect_errno, run_as_user
-from test_monitoring import fetch_text, list_metrics_addresses
+from mount_support import expect_errno, open_descriptor, run_as_user
+from test_monitoring import fetch_text, list_metrics_addresses, run_dashboard
 
 FRAME = os.urandom(5 << 20)
 
@@ -91,11 +92,6 @@ def test_deleted_tree_is_browsed_and_restored(shared_cluster, volume):
     shared_cluster.run_command(*restore)
     assert describe_tree(root / "copy") == expected_tree
     assert "already_exists" in get_error(shared_cluster, *restore)
-    kept_inode = (root / "copy/notes").stat().st_ino
-    os.truncate(root / "copy/frames/1", 5)
-    shared_cluster.run_command(*restore, "--resume")
-    assert describe_tree(other_root / "copy") == expected_tree
-    assert (other_root / "copy/notes").stat().st_ino == kept_inode
 
     with open(root / ".snapshots/monday/shot/frames/1", "rb") as file:
         shared_cluster.run_command("snapshot", "delete", volume, "monday")
@@ -103,6 +99,81 @@ def test_deleted_tree_is_browsed_and_restored(shared_cluster, volume):
         with expect_errno(errno.ESTALE):
             file.read()
     wait_until(lambda: not (root / ".snapshots").exists())
+
+
+def test_only_an_unfinished_restore_is_resumed(shared_cluster, volume):
+    root = shared_cluster.mounts[0] / volume
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    write_shot(root / "shot")
+    expected_tree = describe_tree(root / "shot")
+    client.create_snapshot(volume, "monday")
+    (root / "shot/frames/1").write_bytes(b"new")
+    restore = ["snapshot", "restore", "--resume", volume, "monday", "shot"]
+    assert "no unfinished restore" in get_error(shared_cluster, *restore, f"{volume}/shot")
+    assert (root / "shot/frames/1").read_bytes() == b"new"
+
+    shared_cluster.run_command(*restore, f"{volume}/copy")
+    kept_inode = (root / "copy/notes").stat().st_ino
+    # A killed restore leaves its hold and partial files.
+    client.hold_snapshot(volume, "monday", f"restore-{client.stat(volume).inode}-copy")
+    os.truncate(root / "copy/frames/1", 5)
+    (root / "copy/latest").unlink()
+    (root / "copy/latest").mkdir()
+    assert "is_directory" in get_error(shared_cluster, *restore, f"{volume}/copy")
+    (root / "copy/latest").rmdir()
+    shared_cluster.run_command(*restore, f"{volume}/copy")
+    assert describe_tree(root / "copy") == expected_tree
+    assert (root / "copy/notes").stat().st_ino == kept_inode
+    assert client.list_snapshots(volume)[0].holders == []
+
+
+def test_rewound_listing_shows_the_present_snapshots(shared_cluster, volume):
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    client.create_snapshot(volume, "monday")
+    with open_descriptor(shared_cluster.mounts[0] / volume / ".snapshots", os.O_RDONLY) as listing:
+        assert os.listdir(listing) == ["monday"]
+        client.create_snapshot(volume, "tuesday")
+        client.delete_snapshot(volume, "monday")
+        assert os.listdir(listing) == ["tuesday"]
+
+
+def test_commands_and_libraries_read_and_restore_snapshots(shared_cluster, volume, tmp_path):
+    root = shared_cluster.mounts[0] / volume
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    write_shot(root / "shot")
+    expected_tree = describe_tree(root / "shot")
+    assert not client.exists(f"{volume}/.snapshots")
+    client.create_snapshot(volume, "monday")
+    (root / "shot/frames/1").write_bytes(b"new")
+    (root / "old").symlink_to("shot/.snapshots/monday")
+    assert client.listdir(f"{volume}/shot/.snapshots") == ["monday"]
+    assert client.listdir(f"{volume}/old") == ["frames", "latest", "notes"]
+    assert client.stat(f"{volume}/old/latest").size == len(FRAME)
+    with client.open(f"{volume}/old/latest", "r+b") as file:
+        assert file.read() == FRAME and file.stat().size == len(FRAME)
+        for change_file, argument in [(file.write, b"x"), (file.append, b"x"), (file.truncate, 0)]:
+            with pytest.raises(PermissionError):
+                change_file(argument)
+    with pytest.raises(FileNotFoundError):
+        client.open(f"{volume}/old/frames/1", "wb")
+    assert "not_found" in get_error(shared_cluster, "rm", f"{volume}/old/frames/1")
+    assert (root / "shot/frames/1").read_bytes() == b"new"
+
+    entries = shared_cluster.get_report("ls", f"{volume}/.snapshots/monday/shot/frames")
+    assert (entries[0]["name"], entries[0]["size"]) == ("1", len(FRAME))
+    assert shared_cluster.get_report("stat", f"{volume}/old/latest")["target"] == "frames/1"
+    assert "name one" in get_error(shared_cluster, "get", "-r", f"{volume}/.snapshots", tmp_path)
+    shared_cluster.run_command("get", "-r", f"{volume}/.snapshots/monday/shot", tmp_path)
+    client.restore_snapshot(volume, "monday", "shot", f"{volume}/copy")
+    assert describe_tree(tmp_path / "shot") == describe_tree(root / "copy") == expected_tree
+    with pytest.raises(FileExistsError):
+        client.restore_snapshot(volume, "monday", "shot", f"{volume}/copy")
+    shared_cluster.run_command("get", f"{volume}/old/frames/1", root / "shot/frames/1")
+    assert (root / "shot/frames/1").read_bytes() == FRAME
+
+    with run_dashboard(shared_cluster) as (url, _), open_page(url, tmp_path) as page:
+        row_pattern = rf"<td>/{volume}</td>(<td>[^<]*</td>){{5}}<td>1</td><td>5[^<]*</td><td>\d"
+        wait_until(lambda: re.search(row_pattern, page.get_document()))
 
 
 def test_no_call_in_a_snapshot_changes_a_live_file(shared_cluster, volume):

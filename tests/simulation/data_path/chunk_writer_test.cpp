@@ -1,5 +1,5 @@
 // The writes of `put`, against storage nodes with a limited rate. Durations are in virtual time.
-#include "cli/files/chunk_writer.h"
+#include "client/copy/chunk_writer.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/snapshots/snapshots.h"
 #include "common/key_encoding.h"
 #include "io/runtime/concurrent_loop.h"
 #include "metadata/state/inode_table.h"
@@ -65,6 +66,40 @@ TEST_F(ConsistencyCheckTest, EveryFileAndExtentIsCountedOnce) {
   EXPECT_EQ(report.file_count, kEmptyFileCount + 2);
   EXPECT_EQ(report.extent_count, 71);
   EXPECT_EQ(report.extent_bytes, 12'000);
+}
+
+class SnapshotCheckTest : public ConsistencyCheckTest {
+ protected:
+  // Each of three snapshots has another version of the file's inode.
+  void SetUp() override {
+    ConsistencyCheckTest::SetUp();
+    for (const char* name : {"1", "2", "3"}) {
+      get_value(run_as_administrator(create_snapshot(*administrator_, kRootVolumeId, name)));
+      append_to_file("file", 10);
+    }
+    ASSERT_THAT(find_problem_kinds(), IsEmpty());
+    ASSERT_EQ(check_consistency().snapshot_count, 3);
+    simulator_.run_for(2s);
+  }
+};
+
+TEST_F(SnapshotCheckTest, EntryWithoutAnInodeInOneSnapshotIsFound) {
+  erase_records(get_partition_id(),
+                encode_key(keys::kPreservedRowTag, keys::get_tag_begin(keys::kInodeTag),
+                           get_inode_id(), SnapshotId{2}));
+  EXPECT_THAT(find_problem_kinds(),
+              ElementsAre("dangling_snapshot_entry", "snapshot_index_mismatch"));
+}
+
+TEST_F(SnapshotCheckTest, PreservedRowWithoutAnIndexRowIsFound) {
+  erase_records(get_partition_id(),
+                encode_key(keys::kPreservedIndexTag, kRootVolumeId, SnapshotId{2}));
+  EXPECT_THAT(find_problem_kinds(), ElementsAre("snapshot_index_mismatch"));
+}
+
+TEST_F(SnapshotCheckTest, PreservedRowWithoutASnapshotIsFound) {
+  erase_records(get_partition_id(), keys::get_tag_begin(keys::kSnapshotStateTag));
+  EXPECT_THAT(find_problem_kinds(), testing::Contains("leaked_snapshot_row").Times(3));
 }
 
 TEST_F(ConsistencyCheckTest, InodeWithoutAnEntryIsFound) {

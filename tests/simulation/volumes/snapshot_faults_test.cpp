@@ -187,6 +187,31 @@ TEST_P(SnapshotFaultsTest, SnapshotsAreConsistentAfterAFailoverInEachStep) {
   check_final_state();
 }
 
+using SnapshotScheduleTest = VolumeFixture;
+
+TEST_F(SnapshotScheduleTest, RetentionKeepsTheNewestAndTheHeldSnapshotsAndFreesTheOthers) {
+  const FileHandle file = add_file("/file", 1000);
+  get_value(run_task(set_snapshot_schedule(*client, kRootVolumeId, 2, std::nullopt)));
+  const auto list_names = [&] {
+    const proto::SnapshotList list = get_value(run_task(list_snapshots(*client, kRootVolumeId)));
+    std::vector<std::string> listed_names;
+    for (const auto& record : list.snapshots()) listed_names.push_back(record.name());
+    return listed_names;
+  };
+  std::vector<std::string> names;
+  for (int hour = 0; hour < 5; ++hour) {
+    simulator.run_for(8s);
+    ASSERT_FALSE(list_names().empty());
+    names.push_back(list_names().back());
+    if (hour == 1) get_value(run_task(hold_snapshot(*client, kRootVolumeId, names[1], "legal")));
+    get_value(run_task(client->write_file(file, 0, Buffer::copy_from(std::string(1000, 'y')))));
+    for (int index = 0; index < cluster.get_node_count() && hour < 4; ++index)
+      cluster.get_host(index).shift_wall_clock(1h);
+  }
+  EXPECT_THAT(list_names(), testing::ElementsAre(names[1], names[3], names[4]));
+  EXPECT_EQ(get_value(run_task(get_volume_usage(*client, "/", false))).preserved_bytes, 3000);
+}
+
 class SnapshotOutageTest : public VolumeFixture {
  protected:
   // The controller and the two partitions have separate voters.

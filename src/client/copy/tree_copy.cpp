@@ -1,8 +1,8 @@
-#include "cli/files/tree_copy.h"
+#include "client/copy/tree_copy.h"
 
 #include <deque>
 
-#include "cli/files/file_command.h"
+#include "client/path_resolution.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -15,11 +15,11 @@ constexpr size_t kChunkConcurrency = 8;
 class ContentsCopy {
  public:
   ContentsCopy(SourceFile& source, bool needs_ordered_writes, Semaphore& memory_limit,
-               TreeOperation& operation)
+               TreeWalk& walk)
       : source_(source),
         needs_ordered_writes_(needs_ordered_writes),
         memory_limit_(memory_limit),
-        operation_(operation) {}
+        walk_(walk) {}
 
   // Returns the size of the file.
   Task<Result<uint64_t>> copy_chunks(TreeDestination::ChunkSink sink, size_t concurrency,
@@ -38,7 +38,7 @@ class ContentsCopy {
       QFS_CO_ASSIGN_OR_RETURN(const Buffer chunk,
                               co_await source_.read_tail({size, size + kCopyChunkBytes}));
       if (!chunk.empty()) QFS_CO_RETURN_IF_ERROR(co_await sink(size, chunk));
-      operation_.add_bytes(chunk.size());
+      walk_.add_bytes(chunk.size());
       size += chunk.size();
       if (chunk.size() < kCopyChunkBytes) co_return size;
     }
@@ -81,7 +81,7 @@ class ContentsCopy {
     if (!result_) co_return result_;
     if (!chunk.empty()) QFS_CO_RETURN_IF_ERROR(co_await sink(range.begin, chunk));
     ++written_count_;
-    operation_.add_bytes(chunk.size());
+    walk_.add_bytes(chunk.size());
     co_return {};
   }
 
@@ -90,7 +90,7 @@ class ContentsCopy {
   SourceFile& source_;
   const bool needs_ordered_writes_;
   Semaphore& memory_limit_;
-  TreeOperation& operation_;
+  TreeWalk& walk_;
   Semaphore planning_mutex_{1};
   std::deque<Range> pending_ranges_;
   uint64_t listed_offset_ = 0;
@@ -103,11 +103,11 @@ class ContentsCopy {
 
 }  // namespace
 
-TreeCopy::TreeCopy(TreeSource& source, TreeDestination& destination, TreeOperation& operation,
+TreeCopy::TreeCopy(TreeSource& source, TreeDestination& destination, TreeWalk& walk,
                    bool preserves_metadata)
     : source_(source),
       destination_(destination),
-      operation_(operation),
+      walk_(walk),
       preserves_metadata_(preserves_metadata),
       memory_limit_(kChunkConcurrency * kCopyChunkBytes) {}
 
@@ -122,7 +122,7 @@ Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry des
 Task<Result<void>> TreeCopy::copy_children(SourceEntry source, std::string path,
                                            InodeId directory_id) {
   if (!destination_root_) destination_root_ = {.path = path, .directory_id = directory_id};
-  co_return co_await operation_.visit_entries(
+  co_return co_await walk_.visit_entries(
       source_.open_directory(source), [&](const DirectoryEntry& entry) {
         return copy_child(join_path(source.path, entry.name), entry,
                           {join_path(path, entry.name), directory_id, entry.name});
@@ -183,14 +183,20 @@ Task<Result<InodeId>> TreeCopy::copy_inode(SourceEntry source, DestinationEntry 
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<SourceFile> file,
                           co_await source_.open_file(source));
-  // Only the root entry can be a pipe, whose size is reported as 0.
-  const uint64_t size = source.attributes.size;
-  const bool is_small = size < kCopyChunkBytes && (size > 0 || preserves_metadata_);
-  ContentsCopy contents(*file, destination_.needs_ordered_writes(), memory_limit_, operation_);
   co_return co_await destination_.store_file(
       destination, metadata, [&](TreeDestination::ChunkSink sink) {
-        return contents.copy_chunks(std::move(sink), is_small ? 1 : kChunkConcurrency, size);
+        return copy_contents(*file, source.attributes.size, std::move(sink));
       });
+}
+
+Task<Result<uint64_t>> TreeCopy::copy_contents(SourceFile& file, uint64_t expected_size,
+                                               TreeDestination::ChunkSink sink) {
+  // Only the root entry can be a pipe, whose size is reported as 0.
+  const bool is_small =
+      expected_size < kCopyChunkBytes && (expected_size > 0 || preserves_metadata_);
+  ContentsCopy contents(file, destination_.needs_ordered_writes(), memory_limit_, walk_);
+  co_return co_await contents.copy_chunks(std::move(sink), is_small ? 1 : kChunkConcurrency,
+                                          expected_size);
 }
 
 }  // namespace quorumfs

@@ -1,12 +1,12 @@
-// Copies a file or a tree between any two of this machine, the cluster and a backup. No task here
-// may be cancelled.
+// Copies a file or a tree between any two of this machine, the cluster, a snapshot and a backup.
+// No task here may be cancelled.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <memory>
 
-#include "cli/files/tree_operation.h"
+#include "client/tree/tree_walk.h"
 #include "common/range_set.h"
 
 namespace quorumfs {
@@ -98,13 +98,16 @@ class TreeDestination {
 class TreeCopy {
  public:
   // With `preserves_metadata`, copies keep owners, modes, times, extended attributes and hard
-  // links. Holes are always kept. Errors below the root entry go to `operation`.
-  TreeCopy(TreeSource& source, TreeDestination& destination, TreeOperation& operation,
+  // links. Holes are always kept. Errors below the root entry go to `walk`.
+  TreeCopy(TreeSource& source, TreeDestination& destination, TreeWalk& walk,
            bool preserves_metadata);
 
   Task<Result<void>> copy_entry(SourceEntry source, DestinationEntry destination);
   // Copies the entries of `source` into an existing directory, which keeps its own metadata.
   Task<Result<void>> copy_children(SourceEntry source, std::string path, InodeId directory_id);
+  // Passes the data of `file` to `sink`, and returns the file's size.
+  Task<Result<uint64_t>> copy_contents(SourceFile& file, uint64_t expected_size,
+                                       TreeDestination::ChunkSink sink);
 
  private:
   struct LinkTarget {
@@ -121,7 +124,7 @@ class TreeCopy {
 
   TreeSource& source_;
   TreeDestination& destination_;
-  TreeOperation& operation_;
+  TreeWalk& walk_;
   const bool preserves_metadata_;
   // The topmost directory of the destination, whose own id is in `directory_id`.
   std::optional<DestinationEntry> destination_root_;

@@ -1,8 +1,9 @@
-#include "cli/files/cluster_tree.h"
-#include "cli/files/file_command.h"
-#include "cli/files/mounted_inode.h"
+#include "client/copy/cluster_destination.h"
+
 #include "client/immutable/writer_registry.h"
+#include "client/path_resolution.h"
 #include "cluster/namespace_repair_state.h"
+#include "common/log.h"
 
 namespace quorumfs {
 namespace {
@@ -10,44 +11,57 @@ namespace {
 constexpr Duration kRepairWaitTimeout = 10min;
 constexpr Duration kRepairPollInterval = 1s;
 
-using EntryCreator = std::function<Task<Result<FileAttributes>>(const std::string& name)>;
-using InodeInitializer = std::function<Task<Result<void>>(FileHandle)>;
-
-InodeTemplate make_inode_template(const CopiedMetadata& metadata) {
+InodeTemplate make_inode_template(const CopiedMetadata& metadata, InodeTemplate default_inode) {
   const FileAttributes& attributes = metadata.attributes;
-  if (!metadata.is_preserved) return make_owned_inode(attributes.mode);
+  default_inode.mode &= attributes.mode;
+  if (!metadata.is_preserved) return default_inode;
   return {.mode = attributes.mode & (S_IFMT | S_ISVTX | ACCESSPERMS),
           .uid = attributes.uid,
           .gid = attributes.gid,
           .device_number = attributes.device_number};
 }
 
-// `initialize` may be empty.
-Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entry,
-                                    EntryCreator create, InodeInitializer initialize) {
+}  // namespace
+
+Task<Result<void>> ClusterDestination::authorize_change() const {
+  if (!options_.authorize_change) co_return {};
+  co_return co_await options_.authorize_change();
+}
+
+Task<Result<InodeId>> ClusterDestination::replace_entry(const DestinationEntry& entry,
+                                                        EntryCreator create,
+                                                        InodeInitializer initialize) {
   std::string name = entry.name;
+  QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   Result<FileAttributes> inode = co_await create(name);
-  if (has_error(inode, ErrorCode::kAlreadyExists)) {
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, check_temporary_entries_allowed(client)));
-    name = fmt::format(".quorumfs-put-{:016x}", client.get_runtime().get_random());
+  if (has_error(inode, ErrorCode::kAlreadyExists) && options_.replaces_in_place) {
+    QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
+    QFS_CO_RETURN_IF_ERROR(
+        add_path_to_error(entry.path, co_await client_.remove_file(entry.directory_id, name)));
+    QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
+    inode = co_await create(name);
+  } else if (has_error(inode, ErrorCode::kAlreadyExists)) {
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, check_temporary_entries_allowed(client_)));
+    name = fmt::format(".quorumfs-put-{:016x}", client_.get_runtime().get_random());
     inode = co_await create(name);
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, inode));
   Result<void> result;
   if (initialize) result = co_await initialize(inode->handle);
   if (result && name != entry.name) {
-    result = co_await rename_temporary_entry(client, name, entry, RenameMode::kReplace);
+    result = co_await rename_temporary_entry(client_, name, entry, RenameMode::kReplace);
     if (has_error(result, ErrorCode::kOutcomeUnknown)) {
       // The lookup waits until the rename is settled.
-      const auto current = co_await client.look_up_entry(entry.directory_id, entry.name);
+      const auto current = co_await client_.look_up_entry(entry.directory_id, entry.name);
       if (current && current->handle.inode_id == inode->handle.inode_id) result = {};
       if (!current) result.error().message += "; the complete copy may have replaced the old file";
     }
   }
   // After kFileGone the inode is deleted, or another client has recreated it.
   if (!result && result.error().code != ErrorCode::kFileGone) {
-    const Result<void> removal =
-        co_await client.remove_file(entry.directory_id, name, inode->handle.inode_id);
+    Result<void> removal = co_await authorize_change();
+    if (removal)
+      removal = co_await client_.remove_file(entry.directory_id, name, inode->handle.inode_id);
     if (!removal && removal.error().code != ErrorCode::kNotFound) {
       result.error().message += fmt::format("; the partial file {} could not be removed", name);
     }
@@ -55,8 +69,6 @@ Task<Result<InodeId>> replace_entry(Client& client, const DestinationEntry& entr
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, result));
   co_return inode->handle.inode_id;
 }
-
-}  // namespace
 
 Result<void> check_temporary_entries_allowed(Client& client) {
   return check_no_repair_pending(client.get_cluster_view().get_map()->namespace_repair());
@@ -71,23 +83,41 @@ Task<Result<void>> rename_temporary_entry(Client& client, std::string temporary_
                                                              entry.directory_id, entry.name, mode);
     if (!has_error(result, ErrorCode::kBusy) || runtime.get_time() >= deadline) co_return result;
     if (is_first_attempt) {
-      fmt::print(stderr, "Waiting to rename the copy to {}: {}.\n", entry.path,
-                 result.error().message);
+      QFS_LOG_ERROR("Waiting to rename the copy to {}: {}", entry.path, result.error().message);
     }
     co_await runtime.sleep_for(kRepairPollInterval);
   }
 }
 
+Task<Result<void>> ClusterDestination::write_chunk(FileHandle handle, uint64_t offset,
+                                                   Buffer chunk) {
+  const auto write_bytes = [&](uint64_t part_offset, Buffer bytes) -> Task<Result<WriteResult>> {
+    QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
+    co_return co_await client_.write_file(handle, part_offset, std::move(bytes));
+  };
+  co_return co_await writer_.write_chunk(write_bytes, offset, std::move(chunk));
+}
+
 Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
                                                       const CopiedMetadata& metadata) {
   if (!metadata.is_preserved) co_return {};
+  if (options_.removes_other_attributes) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await client_.list_extended_attributes(handle));
+    // The old and the new values together could exceed the inode's limit.
+    for (const std::string& name : names) {
+      QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
+      QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, std::nullopt));
+    }
+  }
   for (const auto& [name, value] : metadata.extended_attributes) {
+    QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
     QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, value));
   }
   const FileAttributes& attributes = metadata.attributes;
   std::optional<bool> is_buffered;
-  if (preserves_buffering_ && (attributes.is_directory() || S_ISREG(attributes.mode)))
+  if (options_.preserves_buffering && (attributes.is_directory() || S_ISREG(attributes.mode)))
     is_buffered = attributes.is_buffered;
+  QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.mode = attributes.mode,
                                                                   .uid = attributes.uid,
                                                                   .gid = attributes.gid,
@@ -100,14 +130,14 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
 Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
                                                      CopiedMetadata metadata,
                                                      ContentsWriter write_contents) {
-  if (keeps_equal_files_) {
+  if (options_.keeps_equal_files) {
     const auto file = co_await client_.look_up_entry(entry.directory_id, entry.name);
     if (file && file->is_regular_file() && file->size == metadata.attributes.size &&
         file->mtime_ns == metadata.attributes.mtime_ns) {
       co_return file->handle.inode_id;
     }
   }
-  InodeTemplate inode = make_inode_template(metadata);
+  InodeTemplate inode = make_inode_template(metadata, options_.default_inode);
   inode.registers_writer = true;
   std::optional<FileHandle> write_once_file;
   const auto create = [&](const std::string& name) -> Task<Result<FileAttributes>> {
@@ -118,20 +148,18 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
   };
   const auto initialize = [&](FileHandle handle) -> Task<Result<void>> {
     uint64_t written_end = 0;
-    const auto write_bytes = [&](uint64_t offset, Buffer bytes) {
-      return client_.write_file(handle, offset, std::move(bytes));
-    };
-    const auto write_chunk = [&](uint64_t offset, Buffer chunk) {
+    const auto store_chunk = [&](uint64_t offset, Buffer chunk) {
       written_end = std::max(written_end, offset + chunk.size());
-      return writer_.write_chunk(write_bytes, offset, std::move(chunk));
+      return write_chunk(handle, offset, std::move(chunk));
     };
-    QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
+    QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(store_chunk));
     if (size > written_end) {
+      QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
       QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.size = size}));
     }
     co_return co_await apply_metadata(handle, metadata);
   };
-  Result<InodeId> result = co_await replace_entry(client_, entry, create, initialize);
+  Result<InodeId> result = co_await replace_entry(entry, create, initialize);
   if (write_once_file) {
     WriterRegistry& writers = client_.get_writer_registry();
     if (!result) writers.record_failed_write(*write_once_file);
@@ -143,7 +171,7 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
 
 Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry entry,
                                                              CopiedMetadata metadata) {
-  const InodeTemplate inode = make_inode_template(metadata);
+  const InodeTemplate inode = make_inode_template(metadata, options_.default_inode);
   const auto create = [&](const std::string& name) {
     if (!metadata.attributes.is_symlink())
       return client_.create_special_file(entry.directory_id, name, inode);
@@ -151,26 +179,26 @@ Task<Result<InodeId>> ClusterDestination::store_special_file(DestinationEntry en
                                   inode);
   };
   const auto initialize = [&](FileHandle handle) { return apply_metadata(handle, metadata); };
-  co_return co_await replace_entry(client_, entry, create, initialize);
+  co_return co_await replace_entry(entry, create, initialize);
 }
 
 Task<Result<void>> ClusterDestination::store_hard_link(DestinationEntry entry,
                                                        std::string target_path, InodeId target_id) {
-  if (keeps_equal_files_) {
+  if (options_.keeps_equal_files) {
     const auto file = co_await client_.look_up_entry(entry.directory_id, entry.name);
     if (file && file->handle.inode_id == target_id) co_return {};
   }
   const auto create = [&](const std::string& name) {
     return client_.create_hard_link(target_id, entry.directory_id, name);
   };
-  QFS_CO_RETURN_IF_ERROR(co_await replace_entry(client_, entry, create, nullptr));
+  QFS_CO_RETURN_IF_ERROR(co_await replace_entry(entry, create, nullptr));
   co_return {};
 }
 
 Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entry,
                                                            CopiedMetadata metadata) {
   Result<FileAttributes> directory = co_await client_.create_directory(
-      entry.directory_id, entry.name, make_inode_template(metadata));
+      entry.directory_id, entry.name, make_inode_template(metadata, options_.default_inode));
   if (has_error(directory, ErrorCode::kAlreadyExists)) {
     directory = co_await client_.look_up_entry(entry.directory_id, entry.name);
   }
@@ -179,15 +207,6 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
   }
   co_return directory->handle.inode_id;
-}
-
-Task<Result<bool>> ClusterDestination::is_same_directory(SourceEntry source, std::string path,
-                                                         InodeId directory_id) {
-  if (source.attributes.handle.inode_id != directory_id) co_return false;
-  QFS_CO_ASSIGN_OR_RETURN(
-      const FileAttributes directory,
-      add_path_to_error(path, co_await client_.get_attributes({directory_id, 0})));
-  co_return is_mounted_inode(source.path, directory);
 }
 
 Task<Result<void>> ClusterDestination::finish_directory(std::string path, InodeId directory_id,

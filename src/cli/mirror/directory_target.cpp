@@ -1,0 +1,240 @@
+#include "cli/mirror/directory_target.h"
+
+#include <sys/file.h>
+
+#include "cli/files/mounted_inode.h"
+#include "io/runtime/blocking_pool.h"
+
+namespace quorumfs {
+namespace {
+
+// Most of them wait in fsync(2), and share the file system's commits.
+constexpr size_t kThreadCount = 32;
+
+struct OpenFile {
+  Result<void> write_bytes(uint64_t offset, std::string_view bytes) const {
+    while (!bytes.empty()) {
+      const ssize_t count = TEMP_FAILURE_RETRY(
+          pwrite(descriptor.get_number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      QFS_RETURN_IF_ERROR(entry.check_call(count, "write"));
+      bytes.remove_prefix(count);
+      offset += count;
+    }
+    return {};
+  }
+
+  Result<void> clear_range(Range range) const {
+    const int return_value =
+        fallocate(descriptor.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                  static_cast<off_t>(range.begin), static_cast<off_t>(range.get_length()));
+    if (return_value == 0 || errno != ENOTSUP) return entry.check_call(return_value, "fallocate");
+    return make_error(ErrorCode::kNotSupported, "the file system cannot make holes");
+  }
+
+  Result<void> resize_and_sync(uint64_t size) const {
+    QFS_RETURN_IF_ERROR(
+        entry.check_call(ftruncate(descriptor.get_number(), static_cast<off_t>(size)), "truncate"));
+    return entry.check_call(fsync(descriptor.get_number()), "fsync");
+  }
+
+  LocalEntry entry;
+  Descriptor descriptor;
+};
+
+using OpenResult = Result<std::shared_ptr<OpenFile>>;
+
+class DirectoryTarget final : public MirrorTarget, private TreeDestination {
+ public:
+  DirectoryTarget(EventLoop& loop, std::string path, Descriptor root,
+                  LocalEntry::OmissionHandler report_omission)
+      : path_(std::move(path)),
+        root_(std::move(root)),
+        report_omission_(std::move(report_omission)),
+        pool_(loop, kThreadCount) {}
+
+ private:
+  // Runs `call(entry)` on a thread.
+  template <typename Call, typename T = std::invoke_result_t<Call, const LocalEntry&>>
+  Task<T> run_on_entry(std::string path, Call call) {
+    co_return co_await pool_.run_call([&]() -> T {
+      QFS_ASSIGN_OR_RETURN(const LocalEntry entry, LocalEntry::open_parent(root_, path));
+      return std::invoke(call, entry);
+    });
+  }
+
+  TreeDestination& get_destination() override { return *this; }
+
+  Task<Result<DestinationEntry>> locate_entry(std::string path) override {
+    co_return DestinationEntry{.path = std::move(path)};
+  }
+
+  Task<Result<bool>> is_in_volume(Client& source, VolumeId volume_id) override {
+    QFS_CO_ASSIGN_OR_RETURN(const struct stat status,
+                            co_await run_on_entry(".", &LocalEntry::get_status));
+    if (get_inode_partition(status.st_ino) >=
+        source.get_cluster_view().get_map()->partition_count())
+      co_return false;
+    const Result<FileAttributes> inode = co_await source.get_attributes({status.st_ino, 0});
+    co_return inode.has_value() && inode->volume_id == volume_id&& is_mounted_inode(path_, *inode);
+  }
+
+  Task<Result<bool>> has_entries() override {
+    QFS_CO_ASSIGN_OR_RETURN(auto names, co_await run_on_entry(".", [](const LocalEntry& root) {
+                              return root.list_names(/*max_count=*/2);
+                            }));
+    std::erase(names, kMirrorDirectoryName);
+    co_return !names.empty();
+  }
+
+  Task<Result<void>> lock_target() override {
+    return run_on_entry(kMirrorLockPath, [this](const LocalEntry& entry) -> Result<void> {
+      QFS_RETURN_IF_ERROR(entry.check_call(fsync(root_.get_number()), "fsync the target of"));
+      QFS_ASSIGN_OR_RETURN(Descriptor file, entry.open_inode(O_RDWR | O_CREAT));
+      const int return_value =
+          flock(lock_file_.emplace(std::move(file)).get_number(), LOCK_EX | LOCK_NB);
+      if (return_value == 0 || errno != EWOULDBLOCK) return entry.check_call(return_value, "flock");
+      return make_error(ErrorCode::kBusy, "another run has locked the target");
+    });
+  }
+
+  Task<void> unlock_target() override { co_return lock_file_.reset(); }
+
+  Task<Result<std::string>> read_state_file() override {
+    return run_on_entry(kMirrorStatePath, [](const LocalEntry& entry) -> Result<std::string> {
+      QFS_ASSIGN_OR_RETURN(const Descriptor file, entry.open_inode(O_RDONLY));
+      std::string text(kMaxMirrorStateBytes, '\0');
+      const ssize_t length = read(file.get_number(), text.data(), text.size());
+      QFS_RETURN_IF_ERROR(entry.check_call(length, "read"));
+      return text.substr(0, length);
+    });
+  }
+
+  Task<Result<uint32_t>> get_file_type(std::string path) override {
+    QFS_CO_ASSIGN_OR_RETURN(const struct stat status,
+                            co_await run_on_entry(path, &LocalEntry::get_status));
+    co_return (status.st_mode & S_IFMT);
+  }
+
+  Task<Result<void>> make_directory_writable(std::string path) override {
+    return run_on_entry(path,
+                        [](const LocalEntry& entry) { return entry.add_permissions(S_IRWXU); });
+  }
+
+  Task<Result<void>> rename_entry(std::string old_path, std::string new_path) override {
+    return run_on_entry(old_path, [=, this](const LocalEntry& entry) -> Result<void> {
+      QFS_ASSIGN_OR_RETURN(const LocalEntry target, LocalEntry::open_parent(root_, new_path));
+      // Moving a directory changes its entry "..".
+      QFS_ASSIGN_OR_RETURN(const struct stat status, entry.get_status());
+      if (S_ISDIR(status.st_mode)) QFS_RETURN_IF_ERROR(entry.add_permissions(S_IRWXU));
+      return entry.rename_to(target);
+    });
+  }
+
+  Task<Result<void>> link_entry(std::string existing_path, std::string path) override {
+    return run_on_entry(path, [=, this](const LocalEntry& entry) -> Result<void> {
+      QFS_ASSIGN_OR_RETURN(const LocalEntry existing,
+                           LocalEntry::open_parent(root_, existing_path));
+      return entry.create_link(existing);
+    });
+  }
+
+  Task<Result<void>> remove_tree(std::string path) override {
+    return run_on_entry(path, &LocalEntry::remove_tree);
+  }
+
+  Task<Result<void>> update_contents(std::string path, uint64_t size, RangeSet cleared_ranges,
+                                     ContentsWriter write_contents) override {
+    const auto open_file = [&](const LocalEntry& entry) -> OpenResult {
+      QFS_RETURN_IF_ERROR(entry.add_permissions(S_IWUSR));
+      QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_WRONLY));
+      auto file = std::make_shared<OpenFile>(entry, std::move(descriptor));
+      for (const Range range : cleared_ranges) QFS_RETURN_IF_ERROR(file->clear_range(range));
+      return file;
+    };
+    QFS_CO_ASSIGN_OR_RETURN(const auto file, co_await run_on_entry(path, open_file));
+    co_return co_await write_file(*file, write_contents);
+  }
+
+  Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) override {
+    if (!metadata.is_preserved) co_return {};
+    co_return co_await run_on_entry(path, [&](const LocalEntry& entry) {
+      return entry.set_metadata(metadata, report_omission_);
+    });
+  }
+
+  Task<Result<void>> replace_snapshot(std::string, std::string) override { co_return {}; }
+
+  bool needs_ordered_writes() const override { return true; }
+
+  // The contents are durable before the mtime is set, so the next run can rely on that.
+  Task<Result<InodeId>> store_file(DestinationEntry destination, CopiedMetadata metadata,
+                                   ContentsWriter write_contents) override {
+    const auto create_unless_equal = [&](const LocalEntry& entry) -> OpenResult {
+      if (const auto status = entry.get_status();
+          status && S_ISREG(status->st_mode) &&
+          std::cmp_equal(status->st_size, metadata.attributes.size) &&
+          is_same_time(status->st_mtim, metadata.attributes.mtime_ns)) {
+        return nullptr;
+      }
+      QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.create_file());
+      return std::make_shared<OpenFile>(entry, std::move(descriptor));
+    };
+    QFS_CO_ASSIGN_OR_RETURN(auto file,
+                            co_await run_on_entry(destination.path, create_unless_equal));
+    if (file) QFS_CO_RETURN_IF_ERROR(co_await write_file(*file, write_contents));
+    file.reset();
+    QFS_CO_RETURN_IF_ERROR(co_await update_metadata(destination.path, std::move(metadata)));
+    co_return 0;
+  }
+
+  Task<Result<InodeId>> store_special_file(DestinationEntry destination,
+                                           CopiedMetadata metadata) override {
+    QFS_CO_RETURN_IF_ERROR(co_await run_on_entry(destination.path, [&](const LocalEntry& entry) {
+      return entry.create_special_file(metadata.attributes, report_omission_);
+    }));
+    QFS_CO_RETURN_IF_ERROR(co_await update_metadata(destination.path, std::move(metadata)));
+    co_return 0;
+  }
+
+  Task<Result<void>> store_hard_link(DestinationEntry destination, std::string target_path,
+                                     InodeId) override {
+    return link_entry(std::move(target_path), std::move(destination.path));
+  }
+
+  Task<Result<InodeId>> create_directory(DestinationEntry destination, CopiedMetadata) override {
+    QFS_CO_RETURN_IF_ERROR(co_await run_on_entry(destination.path, &LocalEntry::create_directory));
+    co_return 0;
+  }
+
+  Task<Result<bool>> is_same_directory(SourceEntry, std::string, InodeId) override {
+    co_return false;
+  }
+
+  Task<Result<void>> finish_directory(std::string path, InodeId, CopiedMetadata metadata) override {
+    return update_metadata(std::move(path), std::move(metadata));
+  }
+
+  Task<Result<void>> write_file(const OpenFile& file, const ContentsWriter& write_contents) {
+    const auto write_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
+      co_return co_await pool_.run_call([&] { return file.write_bytes(offset, data.get_view()); });
+    };
+    QFS_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await write_contents(write_chunk));
+    co_return co_await pool_.run_call([&] { return file.resize_and_sync(size); });
+  }
+
+  const std::string path_;
+  const Descriptor root_;
+  const LocalEntry::OmissionHandler report_omission_;
+  std::optional<Descriptor> lock_file_;
+  BlockingPool pool_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MirrorTarget>> open_directory_target(
+    EventLoop& loop, const std::string& path, LocalEntry::OmissionHandler report_omission) {
+  QFS_ASSIGN_OR_RETURN(Descriptor root, Descriptor::open_path(path, O_RDONLY | O_DIRECTORY));
+  return std::make_unique<DirectoryTarget>(loop, path, std::move(root), std::move(report_omission));
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "client/copy/tree_copy.h"
+
+namespace quorumfs {
+
+// In the target's root. It has the lock, the state and the staged entries.
+inline constexpr char kMirrorDirectoryName[] = ".quorumfs-mirror";
+inline constexpr char kMirrorLockPath[] = ".quorumfs-mirror/lock";
+inline constexpr char kMirrorStatePath[] = ".quorumfs-mirror/state";
+inline constexpr size_t kMaxMirrorStateBytes = 16 << 10;
+
+// The tree that a mirror writes to. Paths are relative to its root, which is ".", and lead through
+// no symlink. A change is durable when its method returns, except that a new entry is durable only
+// after update_metadata() or finish_directory() of its directory.
+// Errors of each method with a path: kNotFound.
+class MirrorTarget {
+ public:
+  virtual ~MirrorTarget() = default;
+
+  // It creates no temporary entries, and keeps a file that has the size and mtime of its source.
+  virtual TreeDestination& get_destination() = 0;
+  // Returns the argument for get_destination(). The entry need not exist.
+  virtual Task<Result<DestinationEntry>> locate_entry(std::string path) = 0;
+
+  // Returns whether the root is in that volume of the cluster of `source`.
+  virtual Task<Result<bool>> is_in_volume(Client& source, VolumeId volume_id) = 0;
+  // Ignores kMirrorDirectoryName.
+  virtual Task<Result<bool>> has_entries() = 0;
+  // Creates and locks kMirrorLockPath, until unlock_target(). Errors: kBusy.
+  virtual Task<Result<void>> lock_target() = 0;
+  virtual Task<void> unlock_target() = 0;
+  virtual Task<Result<std::string>> read_state_file() = 0;
+
+  // Returns the S_IFMT bits.
+  virtual Task<Result<uint32_t>> get_file_type(std::string path) = 0;
+  // Lets this process change the directory's entries, until its metadata is set again.
+  virtual Task<Result<void>> make_directory_writable(std::string path) = 0;
+  virtual Task<Result<void>> rename_entry(std::string old_path, std::string new_path) = 0;
+  // Makes `path` a hard link to the inode of `existing_path`.
+  virtual Task<Result<void>> link_entry(std::string existing_path, std::string path) = 0;
+  virtual Task<Result<void>> remove_tree(std::string path) = 0;
+  // Resizes the file, makes `cleared_ranges` holes and stores the data of `write_contents`.
+  // Errors: kNotSupported if the file can only be replaced.
+  virtual Task<Result<void>> update_contents(std::string path, uint64_t size,
+                                             RangeSet cleared_ranges,
+                                             TreeDestination::ContentsWriter write_contents) = 0;
+  // Also removes the extended attributes that `metadata` lacks.
+  virtual Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) = 0;
+
+  // If the target has snapshots, takes `new_name` and deletes `old_name`. Idempotent.
+  virtual Task<Result<void>> replace_snapshot(std::string old_name, std::string new_name) = 0;
+};
+
+// For the repetition of a step that an interrupted run has completed.
+inline Result<void> ignore_error(ErrorCode code, Result<void> result) {
+  return has_error(result, code) ? Result<void>() : std::move(result);
+}
+
+// Accepts an existing directory.
+inline Task<Result<void>> create_private_directory(MirrorTarget& target, std::string path) {
+  QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await target.locate_entry(path));
+  const CopiedMetadata metadata{.attributes = {.mode = S_IFDIR | S_IRWXU}};
+  QFS_CO_RETURN_IF_ERROR(co_await target.get_destination().create_directory(entry, metadata));
+  co_return {};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,59 @@
+#include "client/snapshots/snapshot_restore.h"
+
+#include "client/copy/cluster_destination.h"
+#include "client/path_resolution.h"
+#include "client/snapshots/snapshot_source.h"
+#include "client/snapshots/snapshots.h"
+
+namespace quorumfs {
+namespace {
+
+Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapshot,
+                             const RestoreRequest& request, EntryLocation entry) {
+  const SnapshotReader reader(client);
+  QFS_CO_ASSIGN_OR_RETURN(const SnapshotInode inode,
+                          co_await reader.resolve_path(snapshot, request.source_path));
+  SourceEntry root{.path = request.source_path};
+  QFS_CO_ASSIGN_OR_RETURN(root.attributes, co_await reader.get_attributes(inode));
+
+  SnapshotSource source(client, snapshot);
+  ClusterDestination destination(client, {.preserves_buffering = true,
+                                          .keeps_equal_files = request.is_resumed,
+                                          .replaces_in_place = request.is_resumed,
+                                          .removes_other_attributes = true});
+  TreeCopy copy(source, destination, walk, /*preserves_metadata=*/true);
+  co_return co_await copy.copy_entry(root,
+                                     {request.destination_path, entry.directory_id, entry.name});
+}
+
+}  // namespace
+
+Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeId volume_id,
+                                         std::string name, RestoreRequest request) {
+  QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry,
+                          co_await resolve_parent(client, request.destination_path));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
+                          co_await find_snapshot(client, volume_id, name));
+  // The hold also shows that the destination is a partial copy, whose files may be replaced.
+  const std::string holder =
+      fmt::format("restore-{}-{}", entry.directory_id, entry.name).substr(0, kMaxNameLength);
+  const bool is_interrupted = std::ranges::count(record.holders(), holder) > 0;
+  const auto existing = co_await client.look_up_entry(entry.directory_id, entry.name);
+  if (!(request.is_resumed && is_interrupted) && !has_error(existing, ErrorCode::kNotFound)) {
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(request.destination_path, existing));
+    co_return make_error(ErrorCode::kAlreadyExists, "{} exists{}", request.destination_path,
+                         is_interrupted ? "; the resume option continues its unfinished restore"
+                                        : ", and is no unfinished restore of this snapshot");
+  }
+  QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holder));
+  const Result<void> copied =
+      co_await copy_tree(client, walk, {volume_id, record.snapshot_id()}, request, entry);
+  if (!walk.get_result(copied)) {
+    const auto partial_copy = co_await client.look_up_entry(entry.directory_id, entry.name);
+    if (!has_error(partial_copy, ErrorCode::kNotFound)) co_return copied;
+  }
+  const Result<void> released = co_await release_snapshot(client, volume_id, name, holder);
+  co_return copied ? released : copied;
+}
+
+}  // namespace quorumfs
