@@ -6,3 +6,7 @@
    A cluster of a tenth of the size answers it, and rehearses the power losses.
 2. Do 600 storage nodes and 3,000 clients carry 150,000 writes/s, with a p99 that slow nodes do not raise? That load needs about 300 cores without any packet.
    On one busy 32-core host, 672 nodes became healthy, but the handshakes of 3,000 clients alone saturated it.
+3. The first full-size run had a median of 80 ms, against 20 ms at a tenth of the size with the same load per machine. Is that the tunnel's cost per peer, or ours?
+   The floor program on the same machines, a trace of both rounds, and a layout with half as many peers answer it.
+4. The floor is as slow as we are, and fewer machines are slower still. Is the limit that of each machine, so that more machines would remove it, or that of the whole pool?
+   The floor program alone, between 18 larger and 100 small machines, answers it for a fiftieth of the cost of trying.
