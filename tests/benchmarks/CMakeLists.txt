@@ -14,6 +14,10 @@ if(NOT QUORUMFS_SANITIZERS)
   target_link_libraries(connection_benchmark PRIVATE ${mimalloc_library})
 endif()
 
+add_executable(node_read_benchmark node_read_benchmark.cpp)
+target_compile_options(node_read_benchmark PRIVATE ${quorumfs_warnings})
+target_link_libraries(node_read_benchmark PRIVATE quorumfs_protocol)
+
 add_executable(hung_disk_benchmark hung_disk_benchmark.cpp)
 target_include_directories(hung_disk_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(hung_disk_benchmark PRIVATE ${quorumfs_warnings})
