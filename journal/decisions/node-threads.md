@@ -41,6 +41,9 @@ Reads of 400 KiB from one storage node by 16 connections, with every byte compar
 
 Only in the first run did the node get enough processor time to start its network loops. No thread then had more than a fifth of the node's time.
 
+A later run had six cores for the node and its readers: `node_read_benchmark KEY_FILE ADDRESS 4`, on tmpfs. The node served 2.55, 2.38 and 2.29 GB/s with 3.1 to 3.2 cores.
+No thread used more than 0.51 cores. Encryption took a quarter of the node's time, and `sendmsg` a fifth.
+
 A cluster of 23 nodes built with ThreadSanitizer ran `bench append` and `bench read` without a report. Four nodes started network loops, and 61,343 entries were applied on threads.
 
 ## What a commit still costs
