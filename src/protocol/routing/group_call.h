@@ -30,6 +30,8 @@ struct GroupCallContext {
   const GroupClientOptions options;
   Runtime& runtime = rpc_client.get_runtime();
   ReplicaSelector selector{runtime, cluster_view};
+  // Of the calls with a send deadline. They pass the others in a busy leader's queue.
+  LatencyEstimate commit_latency{LeaderLocator::kQueryInterval / 2};
   LatencyEstimate leader_latency{LeaderLocator::kQueryInterval / 2};
   LatencyEstimate replica_latency{LeaderLocator::kQueryInterval / 2};
   // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.

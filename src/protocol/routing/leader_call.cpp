@@ -100,7 +100,7 @@ class LeaderCall {
           co_await call_.send_attempt(destination, encode_routing_header(header), is_repetition);
       if (*response_ && !relay) route_.record_direct_response();
       if (*response_ && !call_.options.is_long_running) {
-        context.leader_latency.record_sample(runtime_.get_time() - start_time);
+        latency_.record_sample(runtime_.get_time() - start_time);
       }
     } else {
       response_ = Failure(connected.error());
@@ -152,14 +152,17 @@ class LeaderCall {
   const GroupCall& call_;
   Runtime& runtime_;
   const Deadline send_deadline_;
+  LatencyEstimate& latency_ = call_.options.send_deadline != kNoDeadline
+                                  ? call_.context.commit_latency
+                                  : call_.context.leader_latency;
   const Duration silence_timeout_ =
-      std::min(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
+      std::min(call_.context.get_silence_timeout(latency_, call_.options),
                std::max<Duration>(call_.context.options.attempt_timeout,
                                   (call_.deadline - runtime_.get_time()) / kSearchTimeDivisor));
   LeaderLocator::Subscription subscription_;
   LeaderRoute& route_ = call_.locator.get_route();
   const Duration route_check_delay_ =
-      std::clamp(call_.context.get_silence_timeout(call_.context.leader_latency, call_.options),
+      std::clamp(call_.context.get_silence_timeout(latency_, call_.options),
                  LeaderRoute::kMinSilence, kMaxRouteCheckDelay);
   // Calls with more time than a write wait for seconds in a busy leader's queue. If they checked
   // the route as often as writes do, their probes would sustain the overload.

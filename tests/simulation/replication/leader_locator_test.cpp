@@ -19,6 +19,32 @@ TEST(LeaderLocatorTest, LeaderIsFoundAfterItsHandlerAnsweredNotLeader) {
   EXPECT_TRUE(is_ok(cluster.insert("key")));
 }
 
+TEST(LeaderLocatorTest, CallsThatAreAlwaysSlowerThanCommitsStartNoSearch) {
+  constexpr GroupMethod<proto::Empty, proto::Empty> kDelay{{903, "delay", Access::kClient},
+                                                           Routing::kLeader};
+  ReplicatedCluster cluster;
+  const NodeId leader_id = cluster.find_leader();
+  cluster.get_process(leader_id).group_host.register_handler<StateMachine>(
+      kDelay,
+      [](Replica& replica, StateMachine&, auto, RequestContext) -> Task<Result<proto::Empty>> {
+        co_await replica.get_runtime().sleep_for(200ms);
+        co_return proto::Empty();
+      });
+  const auto count_comparisons_after_calls = [&] {
+    for (int i = 0; i < 150; ++i) {
+      const Deadline deadline = cluster.get_deadline();
+      if (i % 30 == 0)
+        get_value(cluster.run_on_client(cluster.group_client.call(0, kDelay, {}, deadline)));
+      get_value(cluster.run_on_client(
+          cluster.group_client.call(0, kInsert, {}, deadline, {.send_deadline = deadline})));
+    }
+    return cluster.get_metric(leader_id, R"(rpc_requests_total{method="compare_routes"})");
+  };
+  const double initial_count = count_comparisons_after_calls();
+  cluster.simulator.run_for(20s);
+  EXPECT_EQ(count_comparisons_after_calls(), initial_count);
+}
+
 TEST(LeaderLocatorTest, LeaderIsFoundAfterAllVotersWereRolledBackToAnEarlierTerm) {
   ReplicatedCluster cluster;
   std::map<NodeId, SimulatedDisk::Contents> old_contents;
