@@ -130,6 +130,7 @@ PublishedTreeCache& Client::get_published_tree_cache() { return components_->pub
 MetadataSession& Client::get_metadata_session() { return components_->session; }
 SessionSet& Client::get_session_set() { return components_->session_set; }
 Runtime& Client::get_runtime() { return components_->runtime; }
+Duration Client::get_write_timeout() const { return components_->options.write_timeout; }
 ClusterView& Client::get_cluster_view() { return components_->cluster_view; }
 RpcClient& Client::get_rpc_client() { return components_->rpc_client; }
 

@@ -155,6 +155,7 @@ class Client {
   Task<Result<FileSystemUsage>> get_usage(InodeId inode_id = kRootInodeId);
 
   Runtime& get_runtime();
+  Duration get_write_timeout() const;
   ClusterView& get_cluster_view();
   RpcClient& get_rpc_client();
 

@@ -53,8 +53,32 @@ bool has_ptrace_capability() {
          (sets[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) != 0;
 }
 
-bool is_waiting_for_kernel_lock(pid_t own_thread_id) {
-  return read_thread_file(own_thread_id, "status").find("\nState:\tD") != std::string::npos;
+// Returns the numeric names in a directory of /proc.
+std::vector<pid_t> list_ids(const std::string& directory) {
+  std::vector<pid_t> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    if (const pid_t id = std::strtol(entry->path().filename().c_str(), nullptr, 10))
+      ids.push_back(id);
+  }
+  return ids;
+}
+
+std::optional<uint64_t> read_finished_write_count(pid_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "io");
+  return text.empty() ? std::nullopt : std::optional(parse_field(text, "syscw:"));
+}
+
+// Returns the mount id and the inode number of the descriptor in the first argument, or zeros.
+std::pair<uint64_t, uint64_t> read_file_identity(const SystemCall& call) {
+  const std::string text = read_thread_file(
+      call.thread_id, fmt::format("fdinfo/{}", static_cast<uint32_t>(call.arguments[0])));
+  return {parse_field(text, "\nmnt_id:"), parse_field(text, "\nino:")};
+}
+
+bool is_waiting_for_kernel_lock(pid_t thread_id) {
+  return read_thread_file(thread_id, "status").find("\nState:\tD") != std::string::npos;
 }
 
 bool has_exited(pid_t thread_id) { return getsid(thread_id) < 0 && errno == ESRCH; }
@@ -215,15 +239,52 @@ Task<std::string> CallerInspector::read_kernel_stack(pid_t thread_id) {
 
 Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
   return file_readers_.run_call([thread_id] {
-    std::error_code error;
-    std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", thread_id), error);
-    for (; !error && entry != end(entry); entry.increment(error)) {
-      const pid_t other_thread_id = std::stoi(entry->path().filename());
+    for (const pid_t other_thread_id : list_ids(fmt::format("/proc/{}/task", thread_id))) {
       if (read_thread_file(other_thread_id, "wchan").starts_with("fuse_file_cached_io_"))
         return true;
     }
     return false;
   });
+}
+
+Task<std::vector<BlockedWrite>> CallerInspector::list_blocked_writes(std::set<pid_t> session_ids) {
+  const auto list_blocked_threads = [session_ids] {
+    std::vector<pid_t> thread_ids;
+    for (const pid_t process_id : list_ids("/proc")) {
+      if (!session_ids.contains(getsid(process_id))) continue;
+      std::ranges::copy_if(list_ids(fmt::format("/proc/{}/task", process_id)),
+                           std::back_inserter(thread_ids), is_waiting_for_kernel_lock);
+    }
+    return thread_ids;
+  };
+  const std::vector<pid_t> thread_ids = co_await file_readers_.run_call(list_blocked_threads);
+  const auto read_write_counts = [thread_ids] {
+    std::map<pid_t, uint64_t> write_counts;
+    for (const pid_t thread_id : thread_ids) {
+      if (const auto count = read_finished_write_count(thread_id)) write_counts[thread_id] = *count;
+    }
+    return write_counts;
+  };
+  std::vector<BlockedWrite> writes;
+  const auto write_counts = co_await run_file_reader(read_write_counts);
+  if (!write_counts) co_return writes;
+  for (const auto& [thread_id, write_count] : *write_counts) {
+    const SystemCall call = co_await read_system_call(thread_id);
+    if (call.is_synchronous_write()) writes.push_back({call, write_count});
+  }
+  co_return writes;
+}
+
+Task<bool> CallerInspector::has_unfinished_write(SystemCall call,
+                                                 std::vector<BlockedWrite> writes) {
+  const auto find_write = [call, writes] {
+    const auto identity = read_file_identity(call);
+    return identity.second != 0 && std::ranges::any_of(writes, [&](const BlockedWrite& write) {
+             return read_file_identity(write.call) == identity &&
+                    read_finished_write_count(write.call.thread_id) == write.finished_write_count;
+           });
+  };
+  co_return (co_await run_file_reader(find_write)).value_or(false);
 }
 
 Task<bool> CallerInspector::has_finished_ring_submission(pid_t thread_id) {

@@ -5,6 +5,8 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/result.h"
@@ -41,6 +43,15 @@ struct SystemCall {
   bool is_inspectable = false;
 };
 
+// A synchronous write that sleeps uninterruptibly, as on the lock of an inode or a file offset.
+struct BlockedWrite {
+  bool operator==(const BlockedWrite&) const = default;
+
+  SystemCall call;
+  // The thread's finished writes, which tell this call from later ones with equal arguments.
+  uint64_t finished_write_count = 0;
+};
+
 // Reads from /proc what FUSE requests leave out: the system call that caused them.
 // See journal/decisions/mount-system-calls.md.
 class CallerInspector {
@@ -66,6 +77,11 @@ class CallerInspector {
   Task<bool> has_blocked_mmap(pid_t thread_id);
   // Returns whether the thread is known not to be between two requests of an io_uring write.
   Task<bool> has_finished_ring_submission(pid_t thread_id);
+  // Searches the processes of `session_ids`. Finds none if the kernel has no I/O accounting.
+  Task<std::vector<BlockedWrite>> list_blocked_writes(std::set<pid_t> session_ids);
+  // Returns whether one of `writes` is still in progress, on the mount and inode that `call`
+  // writes.
+  Task<bool> has_unfinished_write(SystemCall call, std::vector<BlockedWrite> writes);
 
  private:
   // These two return nullopt if an execve(2) of the inspected thread blocks the read.

@@ -194,6 +194,24 @@ OpenFile::SplitWrite take_split_write(OpenFile& file, const SystemCall& call, ui
   return {.call = call, .start_offset = offset, .written_offset = offset};
 }
 
+// `position` is the offset of `write` within `call`. A hard mount, a buffered write and a write in
+// parts wait out an overload, so they are not refused here either.
+Task<Result<void>> write_unless_queue_is_late(KernelRequest& request, WriteArguments write,
+                                              const SystemCall& call, uint64_t position) {
+  MountContext& context = request.get_context();
+  const OpenFile& file = context.open_files.at(write.open_handle);
+  const InodeId inode_id = file.node->handle.inode_id;
+  std::optional<QueuedWriteMonitor::RunningWrite> running_write;
+  if (!context.options.is_hard && !(file.write_buffer && write.may_be_buffered)) {
+    if (context.queued_writes.has_waiters() && position == 0 &&
+        write.data.size() <= WriteSizer::kMinPartLength) {
+      QFS_CO_RETURN_IF_ERROR(co_await context.queued_writes.admit_write(inode_id, call));
+    }
+    running_write.emplace(context.queued_writes, inode_id, call.thread_id);
+  }
+  co_return co_await request.run_attempts<write_atomically>(std::move(write));
+}
+
 // Writes the request together with the rest of its call, and advances `split.written_offset`.
 Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
                               TransferRequest transfer,
@@ -260,7 +278,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   const uint64_t open_handle = write.open_handle;
   if (match->may_use_file_offset)
     context.open_files.at(open_handle).unadvanced_offset = transfer.offset;
-  const Result<void> result = co_await request.run_attempts<write_atomically>(std::move(write));
+  const Result<void> result =
+      co_await write_unless_queue_is_late(request, std::move(write), call, position);
   if (match->may_use_file_offset && !result)
     context.open_files.at(open_handle).unadvanced_offset.reset();
   // A failed synchronous call has no further parts, so a write at its end offset is a new call.

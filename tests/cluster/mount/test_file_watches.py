@@ -453,12 +453,13 @@ def test_slow_mount_does_not_report_the_old_size(start_cluster):
     assert stale_count == 0 or sum_counter(cluster, "metadata_watch_timeouts_total") > 0
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="each queued append awaits the reader")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="an append is slower than predicted")
 def test_concurrent_appends_beside_a_slow_reader_meet_the_deadline(open_file_in_private_cluster):
     cluster, _, writer = open_file_in_private_cluster
     fcntl.fcntl(writer, fcntl.F_SETFL, os.O_APPEND)
     with slow_down_first_mount(cluster), ThreadPoolExecutor(64) as executor:
         seconds = max(executor.map(write_until_acknowledged, [writer] * 64, [b"x"] * 64))
+    assert seconds <= 4
     check_known_issue(seconds <= 2, f"an append took {seconds:.2f} s")
 
 

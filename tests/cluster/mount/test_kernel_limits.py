@@ -30,26 +30,6 @@ def test_syncfs_reports_a_dropped_buffered_write(shared_cluster, shared_director
     check_known_issue(result != 0, "syncfs succeeded")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the kernel sends one append at a time")
-def test_concurrent_appends_on_slow_disks_meet_the_deadline(start_cluster):
-    cluster = start_cluster(node_count=14)
-    thread_count = 16
-
-    def measure_append(descriptor):
-        start_time = time.monotonic()
-        with contextlib.suppress(OSError):
-            os.write(descriptor, b"line\n")
-        return time.monotonic() - start_time
-
-    with open_descriptor(cluster.mounts[0] / "log", APPEND_FLAGS) as descriptor:
-        os.write(descriptor, b"line\n")
-        for index in range(14):
-            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 200)
-        with ThreadPoolExecutor(thread_count) as executor:
-            seconds = max(executor.map(measure_append, [descriptor] * thread_count))
-    check_known_issue(seconds <= 2, f"an append took {seconds:.2f} s")
-
-
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the inode's lock ignores signals")
 def test_process_that_is_queued_behind_an_append_can_be_killed(shared_cluster, shared_directories):
     barrier = FORK_CONTEXT.Barrier(3, timeout=60)

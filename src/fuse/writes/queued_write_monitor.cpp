@@ -1,0 +1,104 @@
+#include "fuse/writes/queued_write_monitor.h"
+
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kSearchInterval = 150ms;
+// A write that starts this soon after the end of another may have waited for it.
+constexpr Duration kMaxWakeUpDuration = 20ms;
+constexpr Duration kFileStateLifetime = 3s;
+// This fraction of a write's timeout covers the variation of its duration.
+constexpr int kMarginDivisor = 8;
+
+}  // namespace
+
+QueuedWriteMonitor::RunningWrite::RunningWrite(QueuedWriteMonitor& monitor, InodeId inode_id,
+                                               pid_t thread_id)
+    : monitor_(monitor), inode_id_(inode_id), start_time_(monitor.runtime_.get_time()) {
+  FileState& file = monitor.files_[inode_id];
+  const pid_t previous_id = std::exchange(file.last_thread_id, thread_id);
+  file.is_contended |= previous_id != 0 && previous_id != thread_id &&
+                       start_time_ <= file.activity_time + kMaxWakeUpDuration;
+  file.activity_time = start_time_;
+  ++file.running_count;
+  monitor.waiters_.erase(thread_id);
+  if (monitor.tasks_.get_task_count() == 0) monitor.tasks_.spawn(monitor.run_searches());
+}
+
+QueuedWriteMonitor::RunningWrite::~RunningWrite() {
+  FileState& file = monitor_.files_.at(inode_id_);
+  --file.running_count;
+  file.activity_time = monitor_.runtime_.get_time();
+  file.recent_durations = {file.recent_durations[1], file.activity_time - start_time_};
+}
+
+Task<Result<void>> QueuedWriteMonitor::admit_write(InodeId inode_id, SystemCall call) {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end() || !call.is_synchronous_write()) co_return Result<void>{};
+  // One slow write, as in a failover, says little about the next.
+  const Duration expected_duration = std::ranges::min(file->second.recent_durations);
+  const Duration timeout = context_.client.get_write_timeout();
+  const TimePoint min_start_time =
+      runtime_.get_time() + expected_duration + timeout / kMarginDivisor - timeout;
+  std::vector<BlockedWrite> late_writes;
+  for (const auto& [thread_id, waiter] : waiters_) {
+    if (waiter.start_time < min_start_time) late_writes.push_back(waiter.write);
+  }
+  if (late_writes.empty()) co_return Result<void>{};
+  // A series of refusals must not end the searches.
+  file->second.is_contended = true;
+  if (!co_await context_.caller_inspector.has_unfinished_write(call, std::move(late_writes))) {
+    co_return Result<void>{};
+  }
+  waiters_.erase(call.thread_id);
+  co_return make_error(ErrorCode::kOverloaded,
+                       "the writes that wait for this file in the kernel would exceed "
+                       "write_timeout_ms={}, because each takes {} ms",
+                       timeout / 1ms, expected_duration / 1ms);
+}
+
+std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
+  std::set<InodeId> inode_ids;
+  std::set<pid_t> session_ids;
+  for (auto& [inode_id, file] : files_) {
+    const bool has_slow_write =
+        file.running_count > 0 && runtime_.get_time() >= file.activity_time + kSearchInterval / 2;
+    if (!std::exchange(file.is_contended, false) && !has_slow_write &&
+        !(file.running_count > 0 && has_waiters())) {
+      continue;
+    }
+    inode_ids.insert(inode_id);
+    session_ids.insert(get_process_session_id(file.last_thread_id));
+  }
+  if (inode_ids.empty()) return {};
+  for (const auto& [open_handle, file] : context_.open_files) {
+    if (inode_ids.contains(file.node->handle.inode_id))
+      session_ids.insert(get_process_session_id(file.origin.thread_id));
+  }
+  return session_ids;
+}
+
+Task<void> QueuedWriteMonitor::run_searches() {
+  while (!files_.empty()) {
+    co_await runtime_.sleep_for(kSearchInterval);
+    const TimePoint now = runtime_.get_time();
+    std::vector<BlockedWrite> writes;
+    if (std::set<pid_t> session_ids = collect_session_ids(); !session_ids.empty())
+      writes = co_await context_.caller_inspector.list_blocked_writes(std::move(session_ids));
+    const auto old_waiters = std::exchange(waiters_, {});
+    for (const BlockedWrite& write : writes) {
+      const auto old = old_waiters.find(write.call.thread_id);
+      const bool is_known = old != old_waiters.end() && old->second.write == write;
+      waiters_[write.call.thread_id] =
+          is_known ? old->second : Waiter{write, now - kSearchInterval};
+    }
+    absl::erase_if(files_, [&](const auto& entry) {
+      return entry.second.running_count == 0 &&
+             now >= entry.second.activity_time + kFileStateLifetime;
+    });
+  }
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <set>
+
+#include "fuse/caller/caller_inspector.h"
+#include "io/runtime/task_scope.h"
+
+namespace quorumfs {
+
+struct MountContext;
+
+// Bounds the wait of writes in the kernel, which sends the appends to a file one at a time, and
+// does not say how long they have waited. While a file is contended, this class searches /proc for
+// the waiting threads. See journal/bugs/queued-appends.md.
+class QueuedWriteMonitor {
+ public:
+  // Exists while a request is executed.
+  class RunningWrite {
+   public:
+    RunningWrite(QueuedWriteMonitor& monitor, InodeId inode_id, pid_t thread_id);
+    RunningWrite(const RunningWrite&) = delete;
+    ~RunningWrite();
+
+   private:
+    QueuedWriteMonitor& monitor_;
+    const InodeId inode_id_;
+    const TimePoint start_time_;
+  };
+
+  QueuedWriteMonitor(Runtime& runtime, MountContext& context)
+      : runtime_(runtime), context_(context), tasks_(runtime) {}
+
+  bool has_waiters() const { return !waiters_.empty(); }
+  // Errors: kOverloaded if the write of `call` would probably end after its own timeout, or after
+  // that of a call that waits for it.
+  Task<Result<void>> admit_write(InodeId inode_id, SystemCall call);
+
+ private:
+  struct FileState {
+    int running_count = 0;
+    pid_t last_thread_id = 0;
+    // Of the last start or end of a write.
+    TimePoint activity_time;
+    // Since the last search, a write has directly followed that of another thread.
+    bool is_contended = false;
+    std::array<Duration, 2> recent_durations{};
+  };
+  struct Waiter {
+    BlockedWrite write;
+    TimePoint start_time;
+  };
+
+  Task<void> run_searches();
+  // Returns the process sessions of the writers and openers of the files that may have waiters.
+  std::set<pid_t> collect_session_ids();
+
+  Runtime& runtime_;
+  MountContext& context_;
+  absl::flat_hash_map<InodeId, FileState> files_;
+  // Keyed by thread id.
+  absl::flat_hash_map<pid_t, Waiter> waiters_;
+  TaskScope tasks_;
+};
+
+}  // namespace quorumfs

@@ -1,0 +1,70 @@
+"""The deadline of appends to one file, which the kernel sends to the mount one at a time."""
+
+import contextlib
+import errno
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from mount_support import FORK_CONTEXT, open_descriptor
+from test_quorum import WRITE_DEADLINE_SECONDS, time_write
+from test_system_calls import APPEND_FLAGS
+
+WRITER_COUNT = 16
+
+
+@pytest.fixture
+def slow_cluster(start_cluster):
+    cluster = start_cluster(node_count=14)
+    (cluster.mounts[0] / "first").write_bytes(b"opens a segment")
+    for index in range(14):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 200)
+    return cluster
+
+
+def append_lines(descriptor_or_path, writer_index):
+    """Return the line, the errno and the duration of each append."""
+    with contextlib.ExitStack() as stack:
+        descriptor = descriptor_or_path
+        if not isinstance(descriptor, int):
+            descriptor = stack.enter_context(open_descriptor(descriptor_or_path, APPEND_FLAGS))
+        lines = [f"{writer_index} {index}\n".encode() for index in range(3)]
+        return [(line, *time_write(descriptor, line)) for line in lines]
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="an append is slower than predicted")
+@pytest.mark.parametrize("shares_descriptor", [True, False])
+def test_concurrent_appends_on_slow_disks_meet_the_deadline(slow_cluster, shares_descriptor):
+    path = slow_cluster.mounts[0] / "log"
+    with open_descriptor(path, APPEND_FLAGS) as descriptor:
+        if shares_descriptor:
+            with ThreadPoolExecutor(WRITER_COUNT) as executor:
+                result_lists = list(
+                    executor.map(append_lines, [descriptor] * WRITER_COUNT, range(WRITER_COUNT)))
+        else:
+            with FORK_CONTEXT.Pool(WRITER_COUNT) as pool:
+                result_lists = pool.starmap(
+                    append_lines, [(path, index) for index in range(WRITER_COUNT)], chunksize=1)
+    results = [result for results in result_lists for result in results]
+    assert {error_number for _, error_number, _ in results} == {0, errno.EIO}
+    assert sorted(path.read_bytes().splitlines(keepends=True)) == sorted(
+        line for line, error_number, _ in results if error_number == 0)
+    max_seconds = max(seconds for _, _, seconds in results)
+    assert max_seconds <= 2 * WRITE_DEADLINE_SECONDS
+    check_known_issue(max_seconds <= WRITE_DEADLINE_SECONDS, f"an append took {max_seconds:.2f} s")
+
+
+def test_appends_that_wait_for_a_mutex_of_their_program_do_not_count_as_queued(slow_cluster):
+    mutex = threading.Lock()
+
+    def append_line(descriptor):
+        with mutex, contextlib.suppress(OSError):
+            return os.write(descriptor, b"line\n")
+
+    with open_descriptor(slow_cluster.mounts[0] / "log", APPEND_FLAGS) as descriptor, \
+            ThreadPoolExecutor(WRITER_COUNT) as executor:
+        assert any(list(executor.map(append_line, [descriptor] * 8)))
+    assert "wait for this file in the kernel" not in slow_cluster.read_log(0, role="client")
