@@ -11,6 +11,8 @@ namespace {
 constexpr int kAdmissionMarginDivisor = 4;
 // A move that takes longer probably waits for a lease or for a failed partition.
 constexpr Duration kMaxMoveTurnDuration = 100ms;
+// Otherwise many coordinators would together start more moves than the one lock can serve.
+constexpr int kMaxMoveTurnCount = 4;
 
 // Returns an empty key for a mutation that is never queued.
 std::string get_contended_key(const proto::MutationRequest& request) {
@@ -24,16 +26,17 @@ std::string get_contended_key(const proto::MutationRequest& request) {
 
 Task<Result<std::shared_ptr<void>>> ConflictQueue::admit_mutation(Runtime& runtime,
                                                                   Duration max_turn_duration,
-                                                                  Deadline deadline) {
+                                                                  Deadline deadline, int max_turn_count) {
   deadline -= (deadline - runtime.get_time()) / kAdmissionMarginDivisor;
   const auto permit = co_await admission_mutex_.acquire(1, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::kOverloaded, "too many mutations wait for the same lock");
   }
+  const int64_t turn_count = std::min<int64_t>(mutation_reference_.use_count() - 1, max_turn_count);
   if (last_mutation_ended_)
-    co_await last_mutation_ended_->wait(runtime.get_time() + max_turn_duration);
+    co_await last_mutation_ended_->wait(runtime.get_time() + turn_count * max_turn_duration);
   last_mutation_ended_ = std::make_shared<Event>();
-  co_return std::shared_ptr<void>(this, [ended = last_mutation_ended_](void*) { ended->set(); });
+  co_return std::shared_ptr<void>(this, [ended = last_mutation_ended_, reference = mutation_reference_](void*) { ended->set(); });
 }
 
 std::shared_ptr<ConflictQueue> ConflictQueueTable::find_queue(const proto::MutationRequest& request,
@@ -51,7 +54,7 @@ Task<Result<std::shared_ptr<void>>> DirectoryMoveQueue::admit_move(
     Runtime& runtime, Partition& partition, const proto::MutationRequest& request,
     Deadline deadline) {
   if (!starts_directory_move(partition.get_tables(), request)) co_return nullptr;
-  co_return co_await admission_queue_.admit_mutation(runtime, kMaxMoveTurnDuration, deadline);
+  co_return co_await admission_queue_.admit_mutation(runtime, kMaxMoveTurnDuration, deadline, kMaxMoveTurnCount);
 }
 
 Task<DirectoryMoveQueue::Turn> DirectoryMoveQueue::wait_for_move_lock(

@@ -18,13 +18,16 @@ class Partition;
 class ConflictQueue {
  public:
   // Returns once the preceding mutation has ended, or after `max_turn_duration` at the head of the
-  // queue. The mutation lasts until the result is destroyed. Errors: kOverloaded.
+  // queue for each unfinished mutation, up to `max_turn_count`. The mutation lasts until the result
+  // is destroyed. Errors: kOverloaded.
   Task<Result<std::shared_ptr<void>>> admit_mutation(Runtime& runtime, Duration max_turn_duration,
-                                                     Deadline deadline);
+                                                     Deadline deadline, int max_turn_count = 1);
 
  private:
   Semaphore admission_mutex_{1};
   std::shared_ptr<Event> last_mutation_ended_;
+  // Each unfinished mutation has a copy.
+  const std::shared_ptr<void> mutation_reference_ = std::make_shared<bool>();
 };
 
 // One queue for each contended entry that is created or replaced, and each inode that is linked.
