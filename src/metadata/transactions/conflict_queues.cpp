@@ -26,7 +26,8 @@ std::string get_contended_key(const proto::MutationRequest& request) {
 
 Task<Result<std::shared_ptr<void>>> ConflictQueue::admit_mutation(Runtime& runtime,
                                                                   Duration max_turn_duration,
-                                                                  Deadline deadline, int max_turn_count) {
+                                                                  Deadline deadline,
+                                                                  int max_turn_count) {
   deadline -= (deadline - runtime.get_time()) / kAdmissionMarginDivisor;
   const auto permit = co_await admission_mutex_.acquire(1, deadline);
   if (!permit) {
@@ -36,7 +37,8 @@ Task<Result<std::shared_ptr<void>>> ConflictQueue::admit_mutation(Runtime& runti
   if (last_mutation_ended_)
     co_await last_mutation_ended_->wait(runtime.get_time() + turn_count * max_turn_duration);
   last_mutation_ended_ = std::make_shared<Event>();
-  co_return std::shared_ptr<void>(this, [ended = last_mutation_ended_, reference = mutation_reference_](void*) { ended->set(); });
+  co_return std::shared_ptr<void>(this, [ended = last_mutation_ended_,
+                                         reference = mutation_reference_](void*) { ended->set(); });
 }
 
 std::shared_ptr<ConflictQueue> ConflictQueueTable::find_queue(const proto::MutationRequest& request,
@@ -54,7 +56,8 @@ Task<Result<std::shared_ptr<void>>> DirectoryMoveQueue::admit_move(
     Runtime& runtime, Partition& partition, const proto::MutationRequest& request,
     Deadline deadline) {
   if (!starts_directory_move(partition.get_tables(), request)) co_return nullptr;
-  co_return co_await admission_queue_.admit_mutation(runtime, kMaxMoveTurnDuration, deadline, kMaxMoveTurnCount);
+  co_return co_await admission_queue_.admit_mutation(runtime, kMaxMoveTurnDuration, deadline,
+                                                     kMaxMoveTurnCount);
 }
 
 Task<DirectoryMoveQueue::Turn> DirectoryMoveQueue::wait_for_move_lock(

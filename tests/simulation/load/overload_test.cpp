@@ -90,7 +90,7 @@ using FailoverTest = BottleneckTest;
 const auto kBottlenecks =
     testing::Values(Bottleneck{kSlowStorageProcessors, 1950},
                     Bottleneck{kSlowMetadataProcessors, 850}, Bottleneck{kSlowDisks, 2300},
-                    Bottleneck{kSlowLinks, 2550}, Bottleneck{kSlowSharedProcessors, 1500});
+                    Bottleneck{kSlowLinks, 2550}, Bottleneck{kSlowSharedProcessors, 1600});
 INSTANTIATE_TEST_SUITE_P(All, BottleneckTest, kBottlenecks);
 INSTANTIATE_TEST_SUITE_P(All, FailoverTest, kBottlenecks);
 
