@@ -1,19 +1,17 @@
 """Known issues of writes, where the kernel withholds a call or its details from the mount."""
 
-import contextlib
 import ctypes
 import errno
 import os
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import FORK_CONTEXT, add_mount, expect_errno, open_descriptor, start_process
+from mount_support import FORK_CONTEXT, add_mount, expect_errno, start_process
 from test_system_calls import APPEND_FLAGS
 
 
