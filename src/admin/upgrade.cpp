@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "admin/map_distribution.h"
 #include "cluster/methods.h"
 #include "controller/upgrade_planning.h"
 #include "io/runtime/concurrent_loop.h"
@@ -28,19 +29,6 @@ Task<void> visit_up_nodes(std::shared_ptr<const proto::ClusterMap> map, Body bod
         const proto::NodeRecord& node = map->nodes(static_cast<int>(index));
         if (node.state() == proto::NODE_STATE_UP) co_await body(node);
       });
-}
-
-// A node that does not get `map_version` in time gets it with its next heartbeat.
-Task<void> wait_for_map_distribution(AdminContext& cluster, uint64_t map_version) {
-  proto::GetClusterMapRequest request;
-  request.set_known_version(map_version - 1);
-  request.set_wait_ms(kRequestTimeout / 1ms);
-  const auto wait_for_node = [&](const proto::NodeRecord& node) -> Task<void> {
-    const Peer peer{node.address(), node.node_id()};
-    std::ignore = co_await cluster.rpc_client.call(peer, kGetClusterMap, request,
-                                                   cluster.get_deadline(kRequestTimeout));
-  };
-  co_await visit_up_nodes(cluster.view.get_map(), wait_for_node);
 }
 
 // Errors: kUnavailable.
@@ -152,7 +140,9 @@ Task<Result<FeatureVersion>> finalize_upgrade(AdminContext& cluster, bool ignore
       const proto::MapVersionResponse response,
       co_await cluster.group_client.call(kControllerGroupId, kFinalizeUpgrade, request, deadline,
                                          {.is_long_running = true}));
-  co_await wait_for_map_distribution(cluster, response.map_version());
+  // A node that does not get the map in time gets it with its next heartbeat.
+  co_await wait_for_map_distribution(cluster, response.map_version(), AwaitedNodes::kUp,
+                                     cluster.get_deadline(kRequestTimeout));
   QFS_CO_RETURN_IF_ERROR(co_await wait_for_format_versions(cluster, version, deadline));
   co_return version;
 }

@@ -1,6 +1,7 @@
 #include "client/client.h"
 
 #include "client/client_components.h"
+#include "cluster/credentials.h"
 #include "common/stripe_geometry.h"
 #include "protocol/controller_methods.h"
 
@@ -16,6 +17,19 @@ ClientOptions scale_congestion_latency(ClientOptions options) {
   Duration& latency = options.data_path.congestion_latency;
   latency = from_seconds(to_seconds(latency) * std::max(factor, 1.0));
   return options;
+}
+
+Result<InodeId> find_root_inode_id(const proto::Credential& credential,
+                                   const std::string& root_volume) {
+  for (const proto::CredentialVolume& volume : credential.volumes()) {
+    if (root_volume.empty() || volume.path() == root_volume)
+      return get_volume_root_id(volume.volume_id());
+  }
+  if (root_volume.empty()) return kRootInodeId;
+  return make_error(ErrorCode::kPermissionDenied,
+                    "client.root_volume is '{}', expected a volume of the credential as `quorumfs "
+                    "credential list` prints it",
+                    root_volume);
 }
 
 }  // namespace
@@ -46,13 +60,24 @@ Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed
 Client::~Client() = default;
 
 Task<Result<void>> Client::connect(Deadline deadline) {
-  return components_->map_subscriber.wait_for_map(deadline);
+  QFS_CO_RETURN_IF_ERROR(co_await components_->map_subscriber.wait_for_map(deadline));
+  QFS_CO_ASSIGN_OR_RETURN(components_->root_inode_id,
+                          find_root_inode_id(get_credential(), components_->options.root_volume));
+  co_return {};
 }
+
+const proto::Credential& Client::get_credential() const {
+  return components_->cluster_view.get_map()->credentials().own_record();
+}
+
+InodeId Client::get_root_inode_id() const { return components_->root_inode_id; }
 
 Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset, Buffer data,
                                              WriteOptions options) {
   Components& client = *components_;
-  QFS_CO_RETURN_IF_ERROR(check_own_version(client.rpc_client, client.cluster_view));
+  QFS_CO_RETURN_IF_ERROR(check_own_access(client.rpc_client, client.cluster_view));
+  // The data path would take the refusals of storage nodes for an outage.
+  if (get_credential().is_read_only()) co_return make_read_only_error();
   const TimePoint start_time = client.runtime.get_time();
   const size_t byte_count = data.size();
   Result<WriteResult> result =
@@ -90,7 +115,9 @@ Task<bool> Client::shut_down(Deadline deadline) {
   co_return is_released&& is_delivered;
 }
 
-void Client::prepare_for_writes() { components_->data_path.prepare_for_writes(); }
+void Client::prepare_for_writes() {
+  if (!get_credential().is_read_only()) components_->data_path.prepare_for_writes();
+}
 
 Task<bool> Client::wait_for_late_shards(Deadline deadline) {
   return components_->data_path.wait_for_late_shards(deadline);

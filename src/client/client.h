@@ -19,6 +19,7 @@ namespace quorumfs {
 
 namespace proto {
 class Extent;
+class Credential;
 class MutationRequest;
 }  // namespace proto
 class DataPath;
@@ -61,6 +62,10 @@ class Client {
   // Waits for the first cluster map. Call it before any other operation.
   // Errors: kUnavailable, with the last reason.
   Task<Result<void>> connect(Deadline deadline);
+  // These two require a successful connect(). The default credential has an empty record.
+  const proto::Credential& get_credential() const;
+  // The directory at which paths start.
+  InodeId get_root_inode_id() const;
 
   // Stores `data` (at most kMaxWriteLength bytes) at `offset`, which may be kAppendOffset, as one
   // atomic write. Returns within ClientOptions::write_timeout. `data` must not change afterwards.

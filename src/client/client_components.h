@@ -50,6 +50,7 @@ struct Client::Components {
   ActivityReporter activity_reporter;
   FileWriter writer;
   FileReader reader;
+  InodeId root_inode_id = kRootInodeId;
   std::optional<FileSystemUsage> usage;
   TimePoint usage_expiry;
   VolumeStatusCache volume_statuses;

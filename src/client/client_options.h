@@ -15,6 +15,8 @@ namespace quorumfs {
 struct ClientOptions {
   // Shown on the dashboard. A configuration file defaults to <host name>:<process id>.
   std::string name;
+  // The path of the credential's volume that is the client's root. Empty selects the first.
+  std::string root_volume;
   // The client reports no higher feature version, so that a rolling upgrade can be rehearsed.
   FeatureVersion max_feature_version = kMaxFeatureVersion;
   // Covers queueing, placement, shards, commit and retries of one write.
@@ -52,6 +54,7 @@ struct ClientOptions {
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
     visit("name", name);
+    visit("root_volume", root_volume);
     visit("max_feature_version", max_feature_version);
     visit("write_timeout_ms", write_timeout);
     visit("commit_reserve_ms", commit_reserve);

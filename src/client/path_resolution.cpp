@@ -56,7 +56,7 @@ Task<Result<ReadableInode>> walk_components(Client& client, const std::string& p
                                             WalkOptions options) {
   if (path.empty()) co_return make_error(ErrorCode::kNotFound, "the path is empty");
   std::vector<ReadableInode> ancestors(1);
-  ancestors[0].attributes = {.handle = {kRootInodeId, 0}, .mode = S_IFDIR};
+  ancestors[0].attributes = {.handle = {client.get_root_inode_id(), 0}, .mode = S_IFDIR};
   std::vector<std::string> remaining(components.rbegin(), components.rend());
   // The others in `remaining` come from symlinks, whose targets are never created.
   size_t own_component_count = remaining.size();
@@ -100,7 +100,7 @@ Task<Result<ReadableInode>> walk_path(Client& client, std::string path, WalkOpti
   if (path.ends_with('/')) path += '.';
   QFS_CO_ASSIGN_OR_RETURN(ReadableInode inode,
                           co_await walk_components(client, path, split_path(path), options));
-  if (inode.attributes.handle.inode_id == kRootInodeId && !inode.snapshot_inode) {
+  if (inode.attributes.handle.inode_id == client.get_root_inode_id() && !inode.snapshot_inode) {
     QFS_CO_ASSIGN_OR_RETURN(inode.attributes,
                             co_await client.get_attributes(inode.attributes.handle));
   }

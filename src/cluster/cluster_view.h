@@ -52,6 +52,13 @@ class ClusterView {
   bool is_unverified() const { return is_unverified_; }
   void set_unverified(bool is_unverified) { is_unverified_ = is_unverified; }
 
+  // Present once a node has reported that the credential of this client is revoked.
+  const std::optional<Error>& get_revocation() const { return revocation_; }
+  void set_revocation(Error refusal) {
+    revocation_ = std::move(refusal);
+    changed_.notify_all();
+  }
+
   // Reports evidence that the map is old. Whatever feeds this view then fetches it early.
   void request_refresh() { refresh_requested_.notify_all(); }
   WaitQueue& get_refresh_queue() { return refresh_requested_; }
@@ -60,6 +67,7 @@ class ClusterView {
   std::shared_ptr<const proto::ClusterMap> map_ = std::make_shared<proto::ClusterMap>();
   absl::flat_hash_map<NodeId, const proto::NodeRecord*> nodes_by_id_;
   std::function<void(FeatureVersion)> cluster_version_handler_;
+  std::optional<Error> revocation_;
   bool is_confirmed_ = false;
   bool is_unverified_ = false;
   WaitQueue changed_;

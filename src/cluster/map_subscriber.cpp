@@ -22,7 +22,8 @@ Task<void> discard_result(Task<bool> task) { co_await task; }
 
 }  // namespace
 
-Result<void> check_own_version(const RpcClient& rpc_client, const ClusterView& view) {
+Result<void> check_own_access(const RpcClient& rpc_client, const ClusterView& view) {
+  if (view.get_revocation()) return Failure(*view.get_revocation());
   return check_program_version("this program", rpc_client.get_program_version(),
                                view.get_cluster_version());
 }
@@ -42,8 +43,8 @@ MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
 
 Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
   if (co_await view_.get_change_queue().wait_until(
-          [this] { return view_.get_map()->version() != 0; }, deadline)) {
-    co_return check_own_version(rpc_client_, view_);
+          [this] { return view_.get_map()->version() != 0 || view_.get_revocation(); }, deadline)) {
+    co_return check_own_access(rpc_client_, view_);
   }
   co_return make_error(ErrorCode::kUnavailable, "none of the {} seeds returned a cluster map ({})",
                        seed_addresses_.size(), latest_failure_);
@@ -78,6 +79,14 @@ Result<void> MapSubscriber::apply_update(const std::string& source_address,
       cluster.seed_addresses.size());
 }
 
+// A minority of the seeds may belong to an earlier cluster.
+void MapSubscriber::record_revocation(const Peer& source, const Error& refusal) {
+  if (source.node_id == 0) refusing_seed_addresses_.insert(source.address);
+  if (source.node_id != 0 || 2 * refusing_seed_addresses_.size() > seed_addresses_.size()) {
+    view_.set_revocation(refusal);
+  }
+}
+
 bool MapSubscriber::is_eligible_source(NodeId node_id) const {
   const proto::NodeRecord* node = view_.find_node(node_id);
   if (node == nullptr || node->state() != proto::NODE_STATE_UP) return false;
@@ -104,6 +113,7 @@ Task<bool> MapSubscriber::fetch_map(Peer source, Duration wait_duration) {
   request.set_wait_ms(wait_duration / 1ms);
   Result<proto::ClusterMapUpdate> update = co_await rpc_client_.call(
       source, kGetClusterMap, request, runtime_.get_time() + wait_duration + kResponseTimeout);
+  if (has_error(update, ErrorCode::kUnauthenticated)) record_revocation(source, update.error());
   const uint64_t source_version = update ? update->map().version() : 0;
   const Result<void> result =
       update ? apply_update(source.address, std::move(*update)) : Failure(update.error());
@@ -118,7 +128,7 @@ Task<bool> MapSubscriber::fetch_map(Peer source, Duration wait_duration) {
 // Overlaps the requests, so that a paused seed costs one retry delay instead of a timeout.
 Task<void> MapSubscriber::fetch_first_map() {
   TaskScope requests(runtime_);
-  for (size_t attempt = 0; view_.get_map()->version() == 0; ++attempt) {
+  for (size_t attempt = 0; view_.get_map()->version() == 0 && !view_.get_revocation(); ++attempt) {
     requests.spawn(discard_result(fetch_map(choose_source(true), 0s)));
     if (!unconfirmed_clusters_.empty() && attempt + 1 < seed_addresses_.size()) continue;
     const size_t round_count = 1 + attempt / seed_addresses_.size();
@@ -133,7 +143,7 @@ Task<void> MapSubscriber::run_long_polls() {
   scope_.spawn(serve_refresh_requests());
   scope_.spawn(prefetch_node_addresses());
   Duration retry_delay = kMinRetryDelay;
-  for (uint64_t failure_count = 0;;) {
+  for (uint64_t failure_count = 0; !view_.get_revocation();) {
     const Peer source = choose_source(failure_count++ % 2 == 1);
     while (co_await fetch_map(source, runtime_.add_jitter(kLongPollDuration))) {
       failure_count = 0;

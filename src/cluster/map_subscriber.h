@@ -12,8 +12,9 @@
 
 namespace quorumfs {
 
-// Errors: kUnsupportedVersion if the program of `rpc_client` cannot run in the cluster of `view`.
-Result<void> check_own_version(const RpcClient& rpc_client, const ClusterView& view);
+// Errors: kUnsupportedVersion if the program of `rpc_client` cannot run in the cluster of `view`;
+// kUnauthenticated if its credential is revoked.
+Result<void> check_own_access(const RpcClient& rpc_client, const ClusterView& view);
 
 // Nodes poll the controller's replicas and clients poll any node, so a change travels two hops.
 enum class MapSource { kAnyNode, kControllerReplica };
@@ -32,7 +33,7 @@ class MapSubscriber {
 
   // Succeeds once the view has a map.
   // Errors: kUnavailable at `deadline`, with the cause of the latest failed request;
-  // that of check_own_version().
+  // that of check_own_access().
   Task<Result<void>> wait_for_map(Deadline deadline);
   // Takes the first map from the cluster with the most seeds that have answered, or else from the
   // next one to answer. For commands that diagnose or repair a cluster without a controller.
@@ -45,6 +46,7 @@ class MapSubscriber {
   };
 
   Result<void> apply_update(const std::string& source_address, proto::ClusterMapUpdate update);
+  void record_revocation(const Peer& source, const Error& refusal);
   bool is_eligible_source(NodeId node_id) const;
   Peer choose_source(bool prefer_seed);
   Task<bool> fetch_map(Peer source, Duration wait_duration);
@@ -62,6 +64,8 @@ class MapSubscriber {
   std::string latest_failure_ = "no response";
   // By cluster id, until the first map.
   std::map<uint64_t, UnconfirmedCluster> unconfirmed_clusters_;
+  // The seeds that have called this client's credential revoked.
+  std::set<std::string> refusing_seed_addresses_;
   bool accepts_unconfirmed_map_ = false;
   TaskScope scope_;
 };

@@ -13,14 +13,16 @@ google::protobuf::FieldMask make_header_mask() {
   for (int index = 0; index < descriptor.field_count(); ++index) {
     const google::protobuf::FieldDescriptor& field = *descriptor.field(index);
     if (field.number() != proto::ClusterMap::kNodesFieldNumber &&
-        field.number() != proto::ClusterMap::kGroupsFieldNumber) {
+        field.number() != proto::ClusterMap::kGroupsFieldNumber &&
+        field.number() != proto::ClusterMap::kCredentialsFieldNumber) {
       mask.add_paths(field.name());
     }
   }
   return mask;
 }
 
-// Copies all but the nodes and groups, including the fields that only a newer release knows.
+// Copies all but the nodes, groups and credentials, including fields that only a newer release
+// knows.
 proto::ClusterMap copy_header_fields(const proto::ClusterMap& source) {
   // Never destroyed, because the threads of a library client can outlast static destructors.
   static const auto& kHeaderMask = *new google::protobuf::FieldMask(make_header_mask());
@@ -36,6 +38,10 @@ Result<proto::ClusterMap> merge_delta(const proto::ClusterMap& base,
   proto::ClusterMap map = copy_header_fields(delta);
   *map.mutable_nodes() = base.nodes();
   *map.mutable_groups() = base.groups();
+  if (const proto::ClusterMap& source = delta.has_credentials() ? delta : base;
+      source.has_credentials()) {
+    *map.mutable_credentials() = source.credentials();
+  }
   for (const proto::NodeRecord& node : delta.nodes()) put_node_record(map, node);
   for (const proto::GroupRecord& group : delta.groups()) {
     if (!replace_group_record(map, group)) {
@@ -60,6 +66,9 @@ proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t
     delta.clear_backup_retention();
     delta.clear_banned_node_ids();
     return update;
+  }
+  if (map.credentials().modified_version() > known_version) {
+    *delta.mutable_credentials() = map.credentials();
   }
   for (const proto::NodeRecord& node : map.nodes()) {
     if (node.modified_version() > known_version) *delta.add_nodes() = node;

@@ -34,6 +34,9 @@ inline constexpr Feature kWriteOnceFeature{"write-once trees", 2};
 inline constexpr Feature kPublishedTreeFeature{"published trees", 2};
 inline constexpr Feature kTemporaryFileFeature{"temporary files", 2};
 
+inline constexpr Feature kCredentialsFeature{"credentials", 2};
+inline constexpr Feature kAclFeature{"POSIX ACLs", 2};
+
 // Errors: kNotSupported if `active_version` is below that of `feature`.
 Result<void> check_feature(Feature feature, FeatureVersion active_version);
 

@@ -11,6 +11,7 @@ constexpr uint32_t kMaxNetworkThreadCount = 64;
 
 Result<void> select_node_key(ClientConfig& config, std::string_view config_name) {
   config.key_file = config.admin_key_file;
+  config.options.root_volume.clear();
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_key_file(config.key_file));
   if (key.access == Access::kNode) return {};
   return make_error(ErrorCode::kUnauthenticated,

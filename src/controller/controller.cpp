@@ -69,6 +69,7 @@ bool Controller::apply_change(proto::MapChange& change) {
     map_.set_are_partitions_suspended(change.are_partitions_suspended());
     map_.set_allocated_suspension_owner(change.release_suspension_owner());
   }
+  if (change.has_credentials()) *map_.mutable_credentials() = change.credentials();
   if (change.has_space_limits()) *map_.mutable_space_limits() = change.space_limits();
   if (change.has_namespace_repair()) {
     merge_repair_state(*map_.mutable_namespace_repair(), change.namespace_repair());

@@ -3,6 +3,7 @@
 #include "cluster/capacity.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
+#include "controller/credential_planning.h"
 #include "controller/joining_node_probe.h"
 #include "controller/maintenance_planning.h"
 #include "controller/node_administration.h"
@@ -206,6 +207,11 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
                                           &handle_map_request<plan_drain, proto::DrainNodeRequest>);
   group_host.register_handler<Controller>(
       kSetRackMaintenance, &handle_map_request<plan_rack_maintenance, proto::RackMaintenance>);
+  group_host.register_handler<Controller>(
+      kCreateCredential, &handle_map_request<plan_credential_creation, proto::Credential>);
+  group_host.register_handler<Controller>(
+      kRevokeCredential,
+      &handle_map_request<plan_credential_revocation, proto::RevokeCredentialRequest>);
   group_host.register_handler<Controller>(
       kRemoveNode,
       [this](Replica& replica, Controller& controller, auto request, RequestContext context) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
+#include "metadata/access/mutation_rights.h"
 #include "metadata/format_version.h"
 #include "metadata/operations/repair_operations.h"
 #include "metadata/partition_leader.h"
@@ -77,7 +78,7 @@ Task<Result<proto::MutationResponse>> MutationHandler::handle_mutation(
                           get_caller_deadline(context, runtime_.get_time()));
   FileChange change(request);
   Result<proto::MutationResponse> response =
-      co_await execute_mutation(std::move(request), context.principal, deadline);
+      co_await execute_mutation(std::move(request), context, deadline);
   if (!response) co_return response;
   change.set_result(*response);
   QFS_CO_RETURN_IF_ERROR(co_await partition_.wait_for_watchers(change, deadline));
@@ -107,7 +108,7 @@ Deadline MutationHandler::get_latest_deadline(const proto::SessionHeader& sessio
 }
 
 Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
-    proto::MutationRequest request, Principal principal, Deadline deadline) {
+    proto::MutationRequest request, const RequestContext& context, Deadline deadline) {
   const uint32_t partition_count = cluster_view_.get_map()->partition_count();
   if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
   QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id_, partition_count));
@@ -129,7 +130,13 @@ Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
                            : &MutationHandler::propose_mutation;
   proto::PartitionCommand command;
   *command.mutable_mutation() = std::move(request);
-  if (principal.access == Access::kNode) command.mutable_principal()->set_has_node_key(true);
+  if (context.principal.access == Access::kNode)
+    command.mutable_principal()->set_has_node_key(true);
+  if (context.credential) {
+    QFS_CO_RETURN_IF_ERROR(restrict_to_credential(*context.credential, command));
+    QFS_CO_RETURN_IF_ERROR(co_await require_feature(replica_, partition_, cluster_view_,
+                                                    kCredentialsFeature, deadline));
+  }
   co_return co_await (this->*propose)(command, deadline);
 }
 

@@ -38,7 +38,8 @@ class MutationHandler {
   using MutationId = std::pair<uint64_t, uint64_t>;
 
   Task<Result<proto::MutationResponse>> execute_mutation(proto::MutationRequest request,
-                                                         Principal principal, Deadline deadline);
+                                                         const RequestContext& context,
+                                                         Deadline deadline);
   Task<Result<proto::MutationResponse>> propose_commit_once(proto::PartitionCommand& command,
                                                             Deadline deadline);
   Task<Result<proto::MutationResponse>> propose_mutation(proto::PartitionCommand& command,

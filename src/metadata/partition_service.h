@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "metadata/access/volume_scope_filter.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/options.h"
 #include "metadata/record_prefetch.h"
@@ -27,6 +28,7 @@ struct ServiceContext {
 class PartitionService final : public Partition {
  public:
   using Prefetch = RecordPrefetch;
+  using ScopeFilter = VolumeScopeFilter;
 
   PartitionService(const ServiceContext& context, Replica& replica, FeatureVersion max_version);
 

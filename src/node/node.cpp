@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
+#include "cluster/credentials.h"
 #include "cluster/foreign_seeds.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "common/log.h"
 #include "config/experiments.h"
+#include "node/credential_enforcement.h"
 #include "node/membership_check.h"
 #include "node/record_file.h"
 
@@ -207,15 +209,20 @@ Task<std::vector<Disk*>> Node::find_hung_disks() {
 }
 
 void Node::register_handlers() {
+  rpc_server_.set_authorizer(std::bind_front(&authorize_method, std::cref(view_)));
+  revocation_task_.spawn(disconnect_revoked_clients(view_, rpc_server_));
   activity_table_.register_with(rpc_server_);
   rpc_server_.register_handler(
       kGetClusterMap,
       [this](proto::GetClusterMapRequest request,
-             RequestContext) -> Task<Result<proto::ClusterMapUpdate>> {
+             RequestContext context) -> Task<Result<proto::ClusterMapUpdate>> {
         const Duration wait = std::min<Duration>(request.wait_ms() * 1ms, kMaxMapWait);
         proto::ClusterMapUpdate update = co_await wait_for_map_update(
             view_, request.known_version(), environment_.runtime.get_time() + wait);
         update.set_is_confirmed(heartbeat_sender_->is_confirmed());
+        if (context.principal.access != Access::kNode) {
+          remove_other_credentials(*update.mutable_map(), context.principal.credential_id);
+        }
         co_return update;
       });
   rpc_server_.allow_any_version(kGetClusterMap.id);

@@ -109,6 +109,7 @@ class Node {
   std::optional<HeartbeatSender> heartbeat_sender_;
   TaskScope seed_check_{environment_.runtime};
   TaskScope scrub_tasks_{environment_.runtime};
+  TaskScope revocation_task_{environment_.runtime};
 };
 
 }  // namespace quorumfs

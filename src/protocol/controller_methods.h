@@ -63,6 +63,13 @@ inline constexpr GroupMethod<proto::NamespaceRepairState, proto::MapVersionRespo
 // Errors: kUnsupportedVersion if a node of the map does not support it.
 inline constexpr GroupMethod<proto::FinalizeUpgradeRequest, proto::MapVersionResponse>
     kFinalizeUpgrade{{680, "finalize_upgrade", Access::kNode}, Routing::kLeader};
+// Adds a record to ClusterMap.credentials. A repetition with the same random bits succeeds.
+// Errors: kAlreadyExists, kNoSpace, kInvalidArgument, kNotSupported.
+inline constexpr GroupMethod<proto::Credential, proto::MapVersionResponse> kCreateCredential{
+    {620, "create_credential", Access::kNode}, Routing::kLeader};
+// Idempotent. Errors: kNotSupported.
+inline constexpr GroupMethod<proto::RevokeCredentialRequest, proto::MapVersionResponse>
+    kRevokeCredential{{621, "revoke_credential", Access::kNode}, Routing::kLeader};
 // Tells RepairResumer that a command is still running.
 inline constexpr GroupMethod<proto::Empty, proto::Empty> kPostponeRepairTakeover{
     {670, "postpone_repair_takeover", Access::kNode}, Routing::kLeader};

@@ -299,6 +299,7 @@ Task<Result<GroupHost::Route>> GroupHost::route_request(RequestContext& context,
   QFS_CO_ASSIGN_OR_RETURN(auto replica, state_->replicas.get_replica(header.group_id));
   if (header.is_forwarded && context.principal.access == Access::kNode) {
     context.principal = header.principal;
+    QFS_CO_ASSIGN_OR_RETURN(context.credential, rpc_server_.find_credential(context.principal));
   }
   // Probes of routes and administration are no load.
   if (replica->is_leader() && routing != Routing::kLeaderEvenIfSuspended)

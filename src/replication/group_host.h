@@ -41,7 +41,8 @@ class GroupHost {
   // `handler` is called as handler(Replica&, Machine&, Request, RequestContext) and returns
   // Task<Result<Response>>. It lives as long as the RpcServer, so it may capture.
   // While a replica has frequent cache misses, Machine::Prefetch::prefetch_request(request, reader)
-  // runs first, if it exists.
+  // runs first, if it exists. For a caller with a credential, Machine::ScopeFilter::
+  // filter_response(machine, credential, request, response) runs last, if it exists.
   template <typename Machine, typename Request, typename Response, typename Handler>
   void register_handler(GroupMethod<Request, Response> method, Handler handler) {
     rpc_server_.register_handler(
@@ -77,6 +78,18 @@ class GroupHost {
           const auto run_handler = [&]() -> Task<Result<Response>> {
             QFS_CO_ASSIGN_OR_RETURN(Machine * machine,
                                     get_machine<Machine>(*route.replica, method.name));
+            if constexpr (requires(Result<Response>& response) {
+                            Machine::ScopeFilter::filter_response(*machine, *context.credential,
+                                                                  request, response);
+                          }) {
+              if (context.credential) {
+                Result<Response> response =
+                    co_await handler(*route.replica, *machine, request, context);
+                Machine::ScopeFilter::filter_response(*machine, *context.credential, request,
+                                                      response);
+                co_return response;
+              }
+            }
             co_return co_await handler(*route.replica, *machine, std::move(request),
                                        std::move(context));
           };
@@ -149,7 +162,7 @@ class GroupHost {
                       replica.get_group_id(), method_name);
   }
 
-  // Also replaces `context.principal` if a node has forwarded the request.
+  // Also replaces the principal and credential of `context` if a node has forwarded the request.
   Task<Result<Route>> route_request(RequestContext& context, Routing routing);
   static bool has_frequent_cache_misses(Replica& replica);
   Task<void> prefetch_records(Replica& replica, Deadline deadline,

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "common/memory_headroom.h"
 #include "io/process/descriptor.h"
@@ -15,7 +16,8 @@
 namespace quorumfs {
 namespace {
 
-// A key file is one line: one of these tags, a space, and the secret in hexadecimal.
+// A key file is one line: one of these tags, a space, and the secret in hexadecimal. Another
+// space and the credential id follow, unless that is kDefaultCredentialId.
 constexpr const char* kNodeKeyTag = "quorumfs-node-key-v1";
 constexpr const char* kClientKeyTag = "quorumfs-client-key-v1";
 constexpr size_t kMaxKeyFileBytes = 256;
@@ -30,6 +32,10 @@ Result<void> check_algorithm(const char* name) {
                     "OpenSSL does not provide {}. Activate its default provider in openssl.cnf, "
                     "without fips=yes, or set OPENSSL_CONF=/dev/null",
                     name);
+}
+
+std::string format_credential_suffix(CredentialId credential_id) {
+  return credential_id == kDefaultCredentialId ? "" : " " + format_credential_id(credential_id);
 }
 
 }  // namespace
@@ -55,15 +61,28 @@ ClusterKey generate_node_key() {
   return key;
 }
 
-ClusterKey derive_client_key(const ClusterKey& node_key) {
+ClusterKey derive_client_key(const ClusterKey& node_key, CredentialId credential_id) {
   QFS_CHECK(node_key.access == Access::kNode);
-  return {Access::kClient, derive_secret(node_key.secret, kClientKeyTag)};
+  return {Access::kClient,
+          derive_secret(node_key.secret, kClientKeyTag + format_credential_suffix(credential_id)),
+          credential_id};
+}
+
+std::string format_credential_id(CredentialId credential_id) {
+  return fmt::format("{:016x}", credential_id);
+}
+
+std::optional<CredentialId> parse_credential_id(std::string_view text) {
+  CredentialId credential_id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), credential_id, 16);
+  return text == format_credential_id(credential_id) ? std::optional(credential_id) : std::nullopt;
 }
 
 Result<void> write_key_file(const std::string& path, const ClusterKey& key) {
   const std::string line =
-      fmt::format("{} {}\n", key.access == Access::kNode ? kNodeKeyTag : kClientKeyTag,
-                  absl::BytesToHexString(std::string(key.secret.begin(), key.secret.end())));
+      fmt::format("{} {}{}\n", key.access == Access::kNode ? kNodeKeyTag : kClientKeyTag,
+                  absl::BytesToHexString(std::string(key.secret.begin(), key.secret.end())),
+                  format_credential_suffix(key.credential_id));
   QFS_ASSIGN_OR_RETURN(const Descriptor file,
                        Descriptor::open_path(path, O_WRONLY | O_CREAT | O_EXCL | O_SYNC));
   if (::write(file.get_number(), line.data(), line.size()) != std::ssize(line)) {
@@ -90,7 +109,12 @@ Result<ClusterKey> read_key_file(const std::string& path) {
   text.resize(size);
   const std::pair<std::string, std::string> fields =
       absl::StrSplit(absl::StripAsciiWhitespace(text), absl::MaxSplits(' ', 1));
-  const auto& [tag, digits] = fields;
+  const std::string& tag = fields.first;
+  const std::pair<std::string, std::string> values =
+      absl::StrSplit(fields.second, absl::MaxSplits(' ', 1));
+  const auto& [digits, id_text] = values;
+  const std::optional<CredentialId> credential_id =
+      id_text.empty() ? kDefaultCredentialId : parse_credential_id(id_text);
   ClusterKey key{.access = tag == kNodeKeyTag ? Access::kNode : Access::kClient};
   if ((tag != kNodeKeyTag && tag != kClientKeyTag) || digits.size() != 2 * key.secret.size() ||
       !std::ranges::all_of(digits, absl::ascii_isxdigit)) {
@@ -98,6 +122,13 @@ Result<ClusterKey> read_key_file(const std::string& path) {
                       "key file {} must contain '{}' or '{}', a space and 64 hexadecimal digits",
                       path, kNodeKeyTag, kClientKeyTag);
   }
+  if (!credential_id || (tag == kNodeKeyTag && !id_text.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "in key file {}, only a credential id of 16 hexadecimal digits may follow "
+                      "the secret of a client key",
+                      path);
+  }
+  key.credential_id = *credential_id;
   std::ranges::copy(absl::HexStringToBytes(digits), key.secret.begin());
   return key;
 }

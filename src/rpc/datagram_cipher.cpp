@@ -16,20 +16,22 @@ constexpr size_t kMaxCachedContextCount = 16384;
 }  // namespace
 
 DatagramCipher::DatagramCipher(const ClusterKey& key, uint32_t datagrams_per_key)
-    : client_key_(key.access == Access::kNode ? derive_client_key(key) : key),
-      datagrams_per_key_(datagrams_per_key) {
+    : key_(key), datagrams_per_key_(datagrams_per_key) {
   static_assert(sizeof(Header) + AesGcm::kTagBytes == kOverheadBytes);
 }
 
-DatagramCipher::Context DatagramCipher::create_context(const KeyId& key_id) const {
+DatagramCipher::Context DatagramCipher::create_context(CredentialId credential_id,
+                                                       const KeyId& key_id) const {
   check_heap_headroom();
+  const ClusterKey client_key =
+      key_.access == Access::kNode ? derive_client_key(key_, credential_id) : key_;
   const Secret traffic_key = derive_secret(
-      client_key_.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
+      client_key.secret, std::string(kTrafficKeyLabel).append(key_id.begin(), key_id.end()));
   return std::make_unique<AesGcm>(traffic_key);
 }
 
 void DatagramCipher::replace_encryption_keys() {
-  encryption_context_.reset();
+  encryption_contexts_.clear();
   check_heap_headroom();
   std::array<uint8_t, size_t{2} * AES256_KEY_SIZE> nonce_keys{};
   QFS_CHECK(RAND_priv_bytes(nonce_keys.data(), nonce_keys.size()) == 1);
@@ -37,7 +39,6 @@ void DatagramCipher::replace_encryption_keys() {
   aes256_set_encrypt_key(&nonce_cipher_context_, nonce_keys.data() + AES256_KEY_SIZE);
   QFS_CHECK(RAND_bytes(key_id_.data(), key_id_.size()) == 1);
   sequence_ = 0;
-  encryption_context_ = create_context(key_id_);
 }
 
 // GMAC is a universal hash even if `sequence_` repeats. Its encryption is therefore a pseudorandom
@@ -53,11 +54,16 @@ DatagramCipher::Nonce DatagramCipher::derive_nonce(std::string_view plaintext) {
   return nonce;
 }
 
-std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext) {
+std::string_view DatagramCipher::encrypt_datagram(std::string_view plaintext,
+                                                  CredentialId credential_id) {
   QFS_CHECK(plaintext.size() + kOverheadBytes <= ciphertext_.size());
-  if (!encryption_context_ || sequence_ == datagrams_per_key_) replace_encryption_keys();
-  AesGcm* context = encryption_context_.get();
-  const Header header{.key_id = key_id_, .nonce = derive_nonce(plaintext)};
+  if (encryption_contexts_.empty() || sequence_ == datagrams_per_key_) replace_encryption_keys();
+  if (key_.access != Access::kNode) credential_id = key_.credential_id;
+  Context& cached = encryption_contexts_[credential_id];
+  if (!cached) cached = create_context(credential_id, key_id_);
+  AesGcm* context = cached.get();
+  const Header header{
+      .key_id = key_id_, .nonce = derive_nonce(plaintext), .credential_id = credential_id};
   std::memcpy(ciphertext_.get_mutable_data(), &header, sizeof header);
   context->encrypt_message(header.nonce, {}, plaintext,
                            ciphertext_.get_mutable_data() + sizeof header);
@@ -71,9 +77,11 @@ std::optional<std::string_view> DatagramCipher::decrypt_datagram(std::string_vie
   if (header.magic != Header().magic) return std::nullopt;
   const std::string_view body = datagram.substr(sizeof header);
 
-  const auto cached = decryption_contexts_.find(header.key_id);
+  const std::pair sender(header.credential_id, header.key_id);
+  const auto cached = decryption_contexts_.find(sender);
   Context new_context;
-  if (cached == decryption_contexts_.end()) new_context = create_context(header.key_id);
+  if (cached == decryption_contexts_.end())
+    new_context = create_context(header.credential_id, header.key_id);
   AesGcm* context = new_context ? new_context.get() : cached->second.get();
   if (!context->decrypt_message(header.nonce, {}, body, plaintext_.get_mutable_data())) {
     return std::nullopt;
@@ -82,9 +90,15 @@ std::optional<std::string_view> DatagramCipher::decrypt_datagram(std::string_vie
   // Only authentic datagrams change the cache.
   if (new_context) {
     if (decryption_contexts_.size() == kMaxCachedContextCount) decryption_contexts_.clear();
-    decryption_contexts_.emplace(header.key_id, std::move(new_context));
+    decryption_contexts_.emplace(sender, std::move(new_context));
   }
   return std::string_view(plaintext_.data(), datagram.size() - kOverheadBytes);
+}
+
+CredentialId DatagramCipher::read_credential_id(std::string_view datagram) {
+  Header header;
+  std::memcpy(&header, datagram.data(), sizeof header);
+  return header.credential_id;
 }
 
 }  // namespace quorumfs

@@ -22,6 +22,7 @@ constexpr size_t kRequestOverheadBytes = 2048;
 constexpr size_t kMaxQueuedResponseBytes = 256 << 20;
 constexpr size_t kMaxQueuedNotificationBytes = 32 << 20;
 constexpr size_t kMaxHelloBytes = 4096;
+constexpr Duration kRevokedConnectionLifetime = 2s;
 
 bool is_request(const FrameHeader& header) {
   return header.kind == FrameKind::kRequest || header.kind == FrameKind::kOneWayRequest;
@@ -31,7 +32,7 @@ bool is_request(const FrameHeader& header) {
 struct Origin {
   bool is_datagram() const { return connection_id == 0; }
 
-  Access access = Access::kClient;
+  Principal principal;
   uint64_t connection_id = 0;
   TimePoint connection_start_time;
   ReturnPath return_path{};
@@ -59,7 +60,7 @@ struct RpcServer::State {
 
   void add_connection(std::unique_ptr<Stream> stream) {
     const uint64_t connection_id = ++last_connection_id;
-    const Origin origin{stream->get_peer_access(), connection_id,
+    const Origin origin{stream->get_peer_principal(), connection_id,
                         runtime.get_time() - stream->get_handshake_duration()};
     auto connection = std::make_unique<FrameConnection>(
         runtime,
@@ -74,6 +75,27 @@ struct RpcServer::State {
     connection->attach_stream(std::move(stream));
     connections.emplace(connection_id, std::move(connection));
     connection_gauge.Set(static_cast<double>(connections.size()));
+    if (is_revoked(origin.principal)) scope.spawn(close_revoked_connection_later(connection_id));
+  }
+
+  Result<CredentialPointer> authorize_request(Principal principal, uint16_t method_id) const {
+    if (principal.access == Access::kNode || !authorizer) return nullptr;
+    return authorizer(principal.credential_id, method_id);
+  }
+
+  bool is_revoked(Principal principal) const {
+    return has_error(authorize_request(principal, 0), ErrorCode::kUnauthenticated);
+  }
+
+  // kNoResponse is not logged, so a revoked client cannot fill the log.
+  static void close_revoked_connection(FrameConnection& connection) {
+    connection.close({ErrorCode::kNoResponse, "the credential is revoked"});
+  }
+
+  Task<void> close_revoked_connection_later(uint64_t connection_id) {
+    co_await runtime.sleep_for(kRevokedConnectionLifetime);
+    const auto found = connections.find(connection_id);
+    if (found != connections.end()) close_revoked_connection(*found->second);
   }
 
   Task<void> remove_connection(uint64_t connection_id, Error cause) {
@@ -118,7 +140,7 @@ struct RpcServer::State {
                         header.method_id);
     }
     Registration& registration = found->second;
-    if (origin.access < registration.required_access) {
+    if (origin.principal.access < registration.required_access) {
       return make_error(ErrorCode::kUnauthenticated, "{} requires the node key", registration.name);
     }
     if (const auto refusal = version_refusals.find(origin.connection_id);
@@ -150,6 +172,9 @@ struct RpcServer::State {
     }
     const Result<Registration*> registration = find_registration(frame.header, origin);
     if (!registration) return send_response(origin, frame.header, Failure(registration.error()));
+    Result<CredentialPointer> credential =
+        authorize_request(origin.principal, frame.header.method_id);
+    if (!credential) return send_response(origin, frame.header, Failure(credential.error()));
     if ((*registration)->queueing == Queueing::kBeforeReading && !origin.is_datagram()) {
       connections.at(origin.connection_id)->get_stream()->enable_scheduled_reads();
     }
@@ -158,7 +183,8 @@ struct RpcServer::State {
       connections.at(origin.connection_id)->get_stream()->pin_to_loop();
     }
     RequestContext context{.payload = std::move(frame.payload),
-                           .principal = {origin.access},
+                           .principal = origin.principal,
+                           .credential = std::move(*credential),
                            .connection_id = origin.connection_id,
                            .connection_start_time = origin.connection_start_time};
     if (frame.header.timeout_ms != 0) {
@@ -234,6 +260,7 @@ struct RpcServer::State {
   std::map<uint16_t, Registration> registrations;
   absl::btree_map<uint64_t, std::unique_ptr<FrameConnection>> connections;
   std::optional<FeatureVersion> cluster_version;
+  Authorizer authorizer;
   // Both by connection id.
   absl::btree_map<uint64_t, proto::ConnectionHello> hellos;
   absl::btree_map<uint64_t, Error> version_refusals;
@@ -263,7 +290,9 @@ Result<std::string> RpcServer::listen(const std::string& address) {
 Result<void> RpcServer::listen_for_datagrams(const std::string& address) {
   auto listener = std::make_unique<DatagramListener>(
       state_->runtime, [this](Frame frame, const ReturnPath& return_path) {
-        state_->accept_request({.return_path = return_path}, std::move(frame));
+        state_->accept_request(
+            {.principal = {Access::kClient, return_path.credential_id}, .return_path = return_path},
+            std::move(frame));
       });
   QFS_RETURN_IF_ERROR(listener->start_listening(state_->network, address));
   state_->datagram_listener = std::move(listener);
@@ -302,6 +331,23 @@ void RpcServer::set_cluster_version(FeatureVersion cluster_version) {
 
 void RpcServer::allow_any_version(uint16_t method_id) {
   state_->registrations.at(method_id).allows_any_version = true;
+}
+
+void RpcServer::set_authorizer(Authorizer authorizer) {
+  state_->authorizer = std::move(authorizer);
+}
+
+Result<CredentialPointer> RpcServer::find_credential(Principal principal) const {
+  return state_->authorize_request(principal, 0);
+}
+
+void RpcServer::close_revoked_connections() {
+  for (const auto& [connection_id, connection] : state_->connections) {
+    if (!connection->is_closed() &&
+        state_->is_revoked(connection->get_stream()->get_peer_principal())) {
+      State::close_revoked_connection(*connection);
+    }
+  }
 }
 
 proto::ConnectedClientList RpcServer::list_connected_clients() const {

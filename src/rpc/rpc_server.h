@@ -9,10 +9,16 @@
 #include "io/runtime/sync.h"
 #include "io/runtime/task.h"
 #include "rpc/method.h"
-#include "rpc/principal.h"
 #include "rpc/program_version.h"
 
 namespace quorumfs {
+
+namespace proto {
+class Credential;
+}  // namespace proto
+
+// The record of a caller's credential. Null for the node key and the default credential.
+using CredentialPointer = std::shared_ptr<const proto::Credential>;
 
 struct RequestContext {
   // When the caller stops waiting. Handlers are not cancelled then, nor when the caller
@@ -21,6 +27,7 @@ struct RequestContext {
   Buffer payload;
   // For a group request that a replica has forwarded, the original caller.
   Principal principal;
+  CredentialPointer credential;
   // For send_notification(). A newer connection has a higher id. 0 for a datagram.
   uint64_t connection_id = 0;
   // The origin of RpcClient::get_connection_age_at().
@@ -53,6 +60,18 @@ class RpcServer {
   void set_cluster_version(FeatureVersion cluster_version);
   // Exempts a method that has a handler from that check.
   void allow_any_version(uint16_t method_id);
+
+  // Decides whether a credential may call a method. A `method_id` of 0 tests only its validity.
+  // Errors: kUnauthenticated if it is revoked; any other refusal.
+  using Authorizer = std::function<Result<CredentialPointer>(CredentialId, uint16_t method_id)>;
+  // `authorizer` runs before each request of a client.
+  void set_authorizer(Authorizer authorizer);
+  // Errors: those of the authorizer.
+  Result<CredentialPointer> find_credential(Principal principal) const;
+  // Call it when the authorizer's answers have changed. A later connection with a revoked
+  // credential stays open just long enough to tell its client the cause.
+  void close_revoked_connections();
+
   // Has one element for all connections with the same hello and host.
   proto::ConnectedClientList list_connected_clients() const;
 

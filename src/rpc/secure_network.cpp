@@ -102,12 +102,14 @@ class SecureDatagramSocket final : public DatagramSocket, public DatagramSocket:
   void defer_receiving(TimePoint resume_time) override { transport_->defer_receiving(resume_time); }
 
   bool send(std::string_view bytes, const ReturnPath& return_path) override {
-    return transport_->send(cipher_.encrypt_datagram(bytes), return_path);
+    return transport_->send(cipher_.encrypt_datagram(bytes, return_path.credential_id),
+                            return_path);
   }
 
   void handle_datagram(std::string_view bytes, const ReturnPath& return_path) override {
     if (const auto plaintext = cipher_.decrypt_datagram(bytes)) {
-      receiver_.handle_datagram(*plaintext, return_path);
+      receiver_.handle_datagram(*plaintext,
+                                {return_path.addresses, DatagramCipher::read_credential_id(bytes)});
     }
   }
 

@@ -12,7 +12,12 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kNodeIdentity = "node";
-constexpr std::string_view kClientIdentity = "client";
+constexpr std::string_view kDefaultClientIdentity = "client";
+
+std::string format_identity(const ClusterKey& key) {
+  if (key.credential_id != kDefaultCredentialId) return format_credential_id(key.credential_id);
+  return std::string(key.access == Access::kNode ? kNodeIdentity : kDefaultClientIdentity);
+}
 
 // Length-prefixed ALPN names in order of preference.
 constexpr std::string_view kClearProtocol = "qfs-clear";
@@ -71,20 +76,25 @@ struct TlsCallbacks {
   static unsigned offer_key(SSL* session, const char*, char* identity, unsigned,
                             unsigned char* secret, unsigned) {
     TlsStream& stream = get_stream(session);
-    const std::string_view name =
-        stream.settings_.key.access == Access::kNode ? kNodeIdentity : kClientIdentity;
+    const ClusterKey& key = stream.settings_.key;
+    const std::string name = format_identity(key);
     *std::ranges::copy(name, identity).out = '\0';
-    stream.peer_access_ = stream.settings_.key.access;
-    return std::ranges::copy(stream.settings_.key.secret, secret).out - secret;
+    stream.peer_principal_ = {key.access, key.credential_id};
+    return std::ranges::copy(key.secret, secret).out - secret;
   }
 
   // OpenSSL fails the handshake unless the peer proves the key that its identity names.
   static unsigned find_key(SSL* session, const char* identity, unsigned char* secret, unsigned) {
-    if (identity == nullptr || (identity != kNodeIdentity && identity != kClientIdentity)) return 0;
+    if (identity == nullptr) return 0;
     TlsStream& stream = get_stream(session);
-    const ClusterKey key =
-        identity == kNodeIdentity ? stream.settings_.key : derive_client_key(stream.settings_.key);
-    stream.peer_access_ = key.access;
+    ClusterKey key = stream.settings_.key;
+    if (identity != kNodeIdentity) {
+      const std::optional<CredentialId> credential_id =
+          identity == kDefaultClientIdentity ? kDefaultCredentialId : parse_credential_id(identity);
+      if (!credential_id) return 0;
+      key = derive_client_key(key, *credential_id);
+    }
+    stream.peer_principal_ = {key.access, key.credential_id};
     return std::ranges::copy(key.secret, secret).out - secret;
   }
 

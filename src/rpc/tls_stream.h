@@ -38,7 +38,7 @@ class TlsStream final : public Stream, private Stream::Receiver {
   size_t get_queued_bytes() const override { return transport_->get_queued_bytes(); }
   void enable_scheduled_reads() override { transport_->enable_scheduled_reads(); }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
-  Access get_peer_access() const override { return peer_access_; }
+  Principal get_peer_principal() const override { return peer_principal_; }
   Duration get_handshake_duration() const override { return handshake_duration_; }
   void set_receiving_paused(bool is_paused) override {
     transport_->set_receiving_paused(is_paused);
@@ -60,7 +60,7 @@ class TlsStream final : public Stream, private Stream::Receiver {
 
   Runtime* runtime_;
   TlsSettings settings_;
-  Access peer_access_ = Access::kNone;
+  Principal peer_principal_{Access::kNone};
   Duration handshake_duration_{0};
   // Null after a successful handshake.
   std::unique_ptr<SSL, decltype(&SSL_free)> session_;

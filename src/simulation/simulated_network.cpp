@@ -66,7 +66,7 @@ class SimulatedStream final : public Stream, private WorkItem {
     peer.peer_ = this;
   }
 
-  Access get_peer_access() const override { return remote_host_.get_key_access(); }
+  Principal get_peer_principal() const override { return remote_host_.get_principal(); }
 
   void start_receiving(Receiver& receiver) override {
     receiver_ = &receiver;
@@ -205,7 +205,9 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
         receiver_(receiver) {
     network_.datagram_sockets_[port_] = this;
     const std::string address = host_.get_name() + ":" + port_;
-    QFS_CHECK(address.copy(own_path_.data(), own_path_.size()) < own_path_.size());
+    ReturnPath::AddressBytes& text = own_path_.addresses;
+    QFS_CHECK(address.copy(text.data(), text.size()) < text.size());
+    own_path_.credential_id = host_.get_principal().credential_id;
   }
   ~SimulatedDatagramSocket() override { network_.datagram_sockets_.erase(port_); }
 
@@ -217,7 +219,7 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
     QFS_CHECK(bytes.size() <= get_max_length());
     host_.count_send();
     consume_transfer_time(host_, bytes.size());
-    const std::string destination = is_listening() ? return_path.data() : remote_address_;
+    const std::string destination = is_listening() ? return_path.addresses.data() : remote_address_;
     const Simulator::NetworkOptions& options = get_options();
     Simulator& simulator = host_.get_simulator();
     do {
@@ -257,9 +259,10 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
     if (const auto found = sockets.find(get_port(destination)); found != sockets.end()) {
       found->second->add_input(datagram);
     } else if (datagram.bytes) {
-      simulator.schedule_event(simulator.get_time() + simulator.get_network_options().latency,
-                               std::bind_front(&handle_arrival, std::ref(host),
-                                               std::string(datagram.source.data()), Datagram{}));
+      simulator.schedule_event(
+          simulator.get_time() + simulator.get_network_options().latency,
+          std::bind_front(&handle_arrival, std::ref(host),
+                          std::string(datagram.source.addresses.data()), Datagram{}));
     }
   }
 

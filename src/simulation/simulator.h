@@ -43,8 +43,10 @@ class SimulatedHost final : public Runtime {
   // A paused host runs nothing; input waits for it, and its clock keeps running.
   void set_paused(bool is_paused);
   // What this host proves to the peers of its connections.
-  Access get_key_access() const { return key_access_; }
-  void set_key_access(Access access) { key_access_ = access; }
+  Principal get_principal() const { return principal_; }
+  void set_key_access(Access access, CredentialId credential_id = kDefaultCredentialId) {
+    principal_ = {access, credential_id};
+  }
   void shift_wall_clock(Duration offset) { wall_clock_offset_ += offset; }
   // Adds `delay` to everything that this host sends.
   void set_network_delay(Duration delay) { network_delay_ = delay; }
@@ -78,7 +80,7 @@ class SimulatedHost final : public Runtime {
   Simulator& simulator_;
   std::string name_;
   bool is_paused_ = false;
-  Access key_access_ = Access::kNode;
+  Principal principal_{Access::kNode};
   uint64_t send_count_ = 0;
   TimePoint next_wakeup_time_ = kNoDeadline;
   Duration wall_clock_offset_{0};

@@ -4,6 +4,7 @@
 #include "admin/recovery/link_count_repair.h"
 #include "admin/recovery/recovery_survey.h"
 #include "cli/cluster_command.h"
+#include "cli/credential_report.h"
 #include "cluster/map_records.h"
 
 namespace quorumfs {
@@ -45,6 +46,10 @@ class AdminRecoverCommand final : public ClusterCommand {
     }
     if (group_id == kControllerGroupId) {
       QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
+      if (cluster.view.check_feature(kCredentialsFeature)) {
+        fmt::print("These credentials are valid. Repeat any revocation that was lost:\n");
+        print_credentials(*cluster.view.get_map(), /*is_json=*/false);
+      }
     } else {
       const Result<void> recovered =
           co_await recover_partition(cluster, group_id, discards_unresponsive_members_);

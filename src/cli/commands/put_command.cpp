@@ -64,7 +64,8 @@ class PutCommand final : public FileCommand {
                              "the destination in {} is the source {}, or inside it", path_,
                              source_path_);
       }
-      if (!is_directory || inode->handle.inode_id == kRootInodeId) co_return Result<void>{};
+      if (!is_directory || inode->handle.inode_id == client.get_root_inode_id())
+        co_return Result<void>{};
       path += "/..";
       inode = co_await resolve_path(client, path);
     }

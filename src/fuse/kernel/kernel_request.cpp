@@ -48,14 +48,22 @@ bool needs_inspectable_caller(uint32_t opcode, fuse_ino_t node_id) {
       static_cast<fuse_opcode>(opcode));
 }
 
+bool is_metadata_mutation(uint32_t opcode) {
+  return std::ranges::count(std::array{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_LINK,
+                                       FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2,
+                                       FUSE_CREATE, FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK},
+                            static_cast<fuse_opcode>(opcode)) > 0;
+}
+
+// All other changes need a descriptor that is open for writing.
+bool needs_write_access(const fuse_in_header& header) {
+  if (header.opcode != FUSE_OPEN) return is_metadata_mutation(header.opcode);
+  return (reinterpret_cast<const fuse_open_in*>(&header + 1)->flags & O_ACCMODE) != O_RDONLY;
+}
+
 // A mutation that has failed may have been applied too.
 void record_mutation(MountContext& context, uint32_t opcode) {
-  if (std::ranges::count(std::array{FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_LINK,
-                                    FUSE_UNLINK, FUSE_RMDIR, FUSE_RENAME, FUSE_RENAME2, FUSE_CREATE,
-                                    FUSE_MKNOD, FUSE_MKDIR, FUSE_SYMLINK},
-                         static_cast<fuse_opcode>(opcode)) > 0) {
-    context.last_mutation_time = context.get_time();
-  }
+  if (is_metadata_mutation(opcode)) context.last_mutation_time = context.get_time();
 }
 
 // Such a request is usually committed already.
@@ -78,6 +86,9 @@ Task<Result<void>> wait_for_connection(MountContext& context) {
   const MountOptions& options = context.options;
   QFS_CO_RETURN_IF_ERROR(co_await context.client.connect(
       options.is_hard ? kNoDeadline : context.get_time() + options.connection_timeout));
+  const InodeId root_inode_id = context.client.get_root_inode_id();
+  context.nodes.get_node(FUSE_ROOT_ID)->handle.inode_id = root_inode_id;
+  context.session.set_root_inode_id(root_inode_id);
   context.is_connected = true;
   co_return Result<void>{};
 }
@@ -93,6 +104,7 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       opcode_(context_.session.get_request_header().opcode),
       node_id_(context_.session.get_request_header().nodeid),
       belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
+      needs_write_access_(needs_write_access(context_.session.get_request_header())),
       scope_(runtime_) {
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
@@ -206,6 +218,15 @@ void KernelRequest::handle_interrupt(fuse_req_t, void* request) {
   self.runtime_.schedule_at(self, self.runtime_.get_time() + kSignalPollInterval);
 }
 
+// The partitions do not know the caller's uid, and do not see opens.
+bool KernelRequest::refuse_unauthorized_change() {
+  if (!needs_write_access_) return false;
+  const proto::Credential& credential = context_.client.get_credential();
+  if (!credential.is_read_only() && !(credential.squashes_root() && caller_.uid == 0)) return false;
+  fuse_reply_err(raw_request_, credential.is_read_only() ? EROFS : EACCES);
+  return true;
+}
+
 bool KernelRequest::follows_timeout() const {
   const auto found = context_.recent_timeouts.find(node_id_);
   return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
@@ -261,7 +282,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
   const bool needs_cluster = opcode_ != FUSE_GETXATTR || !name_.starts_with("system.");
   if (result && needs_cluster && !context_.is_connected)
     result = co_await wait_for_connection(context_);
-  if (result) result = co_await handler;
+  if (result && !refuse_unauthorized_change()) result = co_await handler;
   record_mutation(context_, opcode_);
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {

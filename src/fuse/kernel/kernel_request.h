@@ -83,6 +83,8 @@ class KernelRequest final : private WorkItem {
   void reply_error(const Error& error);
   void release_caller(const Error& error);
   static void handle_interrupt(fuse_req_t raw_request, void* request);
+  // Returns true if it has replied with an error.
+  bool refuse_unauthorized_change();
   bool follows_timeout() const;
   void record_timeout();
   void open_breaker(std::optional<EntryKey> entry);
@@ -99,6 +101,7 @@ class KernelRequest final : private WorkItem {
   const uint32_t opcode_;
   const fuse_ino_t node_id_;
   const bool belongs_to_caller_;
+  const bool needs_write_access_;
   // Of a lookup or getxattr.
   std::string name_;
   // Of a lookup.

@@ -41,6 +41,7 @@ class KernelSession {
   // and EINTR.
   bool may_invalidate_after_failed_lookup() const;
   MountClone& get_clone() { return clone_; }
+  void set_root_inode_id(InodeId inode_id) { identity_.root_inode_id = inode_id; }
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
   bool is_receiving() const { return static_cast<bool>(watch_); }

@@ -40,7 +40,8 @@ void MountClone::delay_removal() {
 MountIdentity MountClone::get_identity() const {
   const std::shared_ptr<Descriptor> directory = directory_.lock();
   if (!directory) return mount_;
-  return {fmt::format("/proc/self/fd/{}", directory->get_number()), mount_.device_number};
+  return {fmt::format("/proc/self/fd/{}", directory->get_number()), mount_.device_number,
+          mount_.root_inode_id};
 }
 
 std::shared_ptr<Descriptor> MountClone::clone_directory(Descriptor directory) {

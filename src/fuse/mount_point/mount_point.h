@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/result.h"
 #include "io/process/descriptor.h"
 
@@ -19,6 +20,7 @@ struct MountIdentity {
 
   std::string path;
   dev_t device_number = 0;
+  InodeId root_inode_id = kRootInodeId;
 };
 
 // Errors: kNotSupported, with the cause, if this process cannot use FUSE.

@@ -53,7 +53,7 @@ Result<Descriptor> open_topmost_ancestor(const MountIdentity& mount, Descriptor 
       status.stx_ino == child_id) {
     return make_error(ErrorCode::kNotSupported, "the root is not an ancestor of the directory");
   }
-  if (status.stx_ino == kRootInodeId) return directory;
+  if (status.stx_ino == mount.root_inode_id) return directory;
   return open_topmost_ancestor(
       mount, Descriptor(openat(directory.get_number(), "..", O_PATH | O_CLOEXEC)), status.stx_ino);
 }

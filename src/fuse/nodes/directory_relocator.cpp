@@ -37,7 +37,7 @@ Task<Result<std::string>> find_path(Client& client, FileAttributes directory) {
     QFS_CO_ASSIGN_OR_RETURN(const std::string name, co_await find_name(client, directory.parent_id,
                                                                        directory.handle.inode_id));
     path.insert(0, path.empty() ? name : name + "/");
-    if (directory.parent_id == kRootInodeId) co_return path;
+    if (directory.parent_id == client.get_root_inode_id()) co_return path;
     QFS_CO_ASSIGN_OR_RETURN(directory, co_await client.get_attributes({directory.parent_id, 0}));
   }
   co_return make_error(ErrorCode::kTooLarge, "the path exceeds {} bytes", PATH_MAX);

@@ -106,7 +106,7 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   co_await wait_for_link_removal(context, node);
   if (attributes.is_regular_file()) {
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
-  } else if (attributes.is_directory()) {
+  } else if (attributes.is_directory() && node_id != FUSE_ROOT_ID) {
     QFS_CO_ASSIGN_OR_RETURN(
         const bool is_reachable,
         co_await context.directory_relocator.update_parent(

@@ -3,8 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <string_view>
+#include <utility>
 
 #include "common/time.h"
+#include "io/network/principal.h"
 
 namespace quorumfs {
 
@@ -13,8 +15,22 @@ inline constexpr size_t kMaxDatagramBytes = 65'507;
 // Fits in the minimum MTU of IPv6.
 inline constexpr size_t kMaxReplyDatagramBytes = 1232;
 
-// Where the reply to a datagram goes. Only the network that received it interprets the bytes.
-using ReturnPath = std::array<char, 48>;
+// Where the reply to a datagram goes.
+struct ReturnPath {
+  using AddressBytes = std::array<char, 48>;
+
+  bool operator==(const ReturnPath&) const = default;
+  template <typename State>
+  // NOLINTNEXTLINE(readability-identifier-naming): Abseil looks this name up.
+  friend State AbslHashValue(State state, const ReturnPath& path) {
+    return State::combine(std::move(state), path.addresses);
+  }
+
+  // Only the network that received the datagram interprets them.
+  AddressBytes addresses{};
+  // Whose key has authenticated the datagram, and encrypts the reply.
+  CredentialId credential_id = kDefaultCredentialId;
+};
 
 // Sends and receives messages that may be lost, duplicated or reordered. It is either connected to
 // one peer, or listens and replies. Destroying it closes it.

@@ -33,7 +33,7 @@ class DelayedNetwork::DelayedStream final : public Stream {
   }
   void enable_scheduled_reads() override { transport_->enable_scheduled_reads(); }
   std::string get_remote_address() const override { return transport_->get_remote_address(); }
-  Access get_peer_access() const override { return transport_->get_peer_access(); }
+  Principal get_peer_principal() const override { return transport_->get_peer_principal(); }
   Duration get_handshake_duration() const override { return transport_->get_handshake_duration(); }
 
  private:

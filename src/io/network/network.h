@@ -9,14 +9,12 @@
 #include "common/result.h"
 #include "common/time.h"
 #include "io/network/datagram_socket.h"
+#include "io/network/principal.h"
 #include "io/runtime/task.h"
 
 namespace quorumfs {
 
 class EventLoop;
-
-// What the peer of a connection has proved that it may do.
-enum class Access { kNone, kClient, kNode };
 
 // An ordered, reliable byte stream. Destroying it closes it and drops unsent bytes.
 class Stream {
@@ -62,7 +60,7 @@ class Stream {
   virtual size_t get_queued_bytes() const = 0;
   virtual std::string get_remote_address() const = 0;
   // A network without authentication trusts every peer.
-  virtual Access get_peer_access() const { return Access::kNode; }
+  virtual Principal get_peer_principal() const { return {Access::kNode}; }
   // The time between the opening of the transport and the end of its authentication.
   virtual Duration get_handshake_duration() const { return {}; }
 

@@ -133,9 +133,9 @@ class ThreadedStream final : public Stream, private Stream::Receiver {
     connect_ended_.set();
   }
 
-  void set_peer(std::string remote_address, Access access, Duration handshake_duration) {
+  void set_peer(std::string remote_address, Principal principal, Duration handshake_duration) {
     remote_address_ = std::move(remote_address);
-    peer_access_ = access;
+    peer_principal_ = principal;
     handshake_duration_ = handshake_duration;
   }
 
@@ -200,7 +200,7 @@ class ThreadedStream final : public Stream, private Stream::Receiver {
     return state_->posted_output_bytes + state_->transport_queued_bytes;
   }
   std::string get_remote_address() const override { return remote_address_; }
-  Access get_peer_access() const override { return peer_access_; }
+  Principal get_peer_principal() const override { return peer_principal_; }
   Duration get_handshake_duration() const override { return handshake_duration_; }
 
  private:
@@ -317,7 +317,7 @@ class ThreadedStream final : public Stream, private Stream::Receiver {
   Event connect_ended_;
   Result<void> connect_result_;
   std::string remote_address_;
-  Access peer_access_ = Access::kNone;
+  Principal peer_principal_{Access::kNone};
   Duration handshake_duration_{0};
 
   // It may hold a partial frame, so it moves with the transport. Empty before the first move.
@@ -341,9 +341,9 @@ Task<void> WorkerConnection::connect_transport(std::string address) {
   }
   transport_ = std::move(*transport);
   post_to_stream([remote_address = transport_->get_remote_address(),
-                  access = transport_->get_peer_access(),
+                  principal = transport_->get_peer_principal(),
                   duration = transport_->get_handshake_duration()](ThreadedStream& stream) {
-    stream.set_peer(remote_address, access, duration);
+    stream.set_peer(remote_address, principal, duration);
     stream.complete_connect({});
   });
 }
@@ -399,7 +399,7 @@ Task<Result<std::unique_ptr<Stream>>> connect_on_worker(EventLoop& owner_loop,
 std::unique_ptr<Stream> create_movable_stream(EventLoop& owner_loop, StreamPlacement& placement,
                                               std::unique_ptr<Stream> transport) {
   auto stream = std::make_unique<ThreadedStream>(owner_loop, &placement);
-  stream->set_peer(transport->get_remote_address(), transport->get_peer_access(),
+  stream->set_peer(transport->get_remote_address(), transport->get_peer_principal(),
                    transport->get_handshake_duration());
   stream->set_local_transport(std::move(transport));
   return stream;

@@ -97,7 +97,7 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
   size_t get_max_length() const override { return kMaxReplyDatagramBytes; }
 
   bool send(std::string_view bytes, const ReturnPath& return_path) override {
-    Slot slot{.addresses = std::bit_cast<Addresses>(return_path),
+    Slot slot{.addresses = std::bit_cast<Addresses>(return_path.addresses),
               .vector = {const_cast<char*>(bytes.data()), bytes.size()}};
     msghdr message = slot.get_message();
     message.msg_controllen = CMSG_SPACE(protocol_.packet_info_bytes);
@@ -157,7 +157,7 @@ class ListeningUdpSocket final : public DatagramSocket, private WorkItem {
       std::memcpy(&slot.addresses.local, slot.control.data() + CMSG_LEN(0),
                   protocol_.packet_info_bytes);
       receiver_.handle_datagram({static_cast<char*>(slot.vector.iov_base), messages_[i].msg_len},
-                                std::bit_cast<ReturnPath>(slot.addresses));
+                                {std::bit_cast<ReturnPath::AddressBytes>(slot.addresses)});
     }
   }
 

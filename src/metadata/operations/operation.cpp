@@ -1,5 +1,6 @@
 #include "metadata/operations/operation.h"
 
+#include "metadata/access/mutation_rights.h"
 #include "metadata/operations/immutability.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/operations/update_writers.h"
@@ -115,6 +116,8 @@ bool needs_transaction(PartitionTables& tables, const Request& request,
 
 Result<void> authorize_change(const Operation& operation, const Mutation& mutation,
                               const InodeUpdate& inode) {
+  QFS_RETURN_IF_ERROR(
+      check_change_within_rights(mutation.principal, mutation.request, inode.get_attributes()));
   QFS_RETURN_IF_ERROR(check_inode_mutable(operation, mutation.request, inode));
   if (operation.authorize_change == nullptr) return {};
   return operation.authorize_change(mutation, inode);

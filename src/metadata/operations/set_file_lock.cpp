@@ -1,3 +1,4 @@
+#include "metadata/access/mutation_rights.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
 
@@ -13,6 +14,11 @@ Result<proto::MutationResponse> apply_lock(const Mutation& mutation, InodeUpdate
   const proto::SetFileLock& request = mutation.request.set_file_lock();
   if (!inode.exists() && request.lock().type() == proto::LOCK_TYPE_UNLOCKED) return {};
   QFS_RETURN_IF_ERROR(check_readable(inode.find_record(), request.inode_id(), 0));
+  // A conversion can move a locked file out of the credential's volumes.
+  if (request.lock().type() != proto::LOCK_TYPE_UNLOCKED) {
+    QFS_RETURN_IF_ERROR(
+        check_volume_in_scope(mutation.principal, inode.get_attributes().volume_id()));
+  }
   proto::FileLock lock = request.lock();
   lock.set_client_id(mutation.request.session().client_id());
   QFS_RETURN_IF_ERROR(inode.get_tables().file_locks.set_lock(inode.change_internal_state(), lock));

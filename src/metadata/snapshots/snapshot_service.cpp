@@ -1,5 +1,6 @@
 #include "metadata/snapshots/snapshot_service.h"
 
+#include "cluster/credentials.h"
 #include "io/runtime/task_scope.h"
 #include "metadata/format_version.h"
 #include "metadata/proposal.h"
@@ -29,6 +30,9 @@ Task<Result<proto::SnapshotRecord>> handle_change_snapshots(Replica& replica,
   if (context.principal.access != Access::kNode && !request.has_add_holder() &&
       !request.has_remove_holder()) {
     co_return make_error(ErrorCode::kUnauthenticated, "a change of snapshots needs the node key");
+  }
+  if (context.credential) {
+    QFS_CO_RETURN_IF_ERROR(check_volume_in_scope(*context.credential, request.volume_id()));
   }
   QFS_CO_RETURN_IF_ERROR(co_await require_feature(
       replica, partition, partition.get_context().cluster_view, kVolumesFeature, context.deadline));

@@ -1,5 +1,6 @@
 #include "metadata/transactions/transaction_steps.h"
 
+#include "metadata/access/mutation_rights.h"
 #include "metadata/lease_migration/write_lease_operations.h"
 #include "metadata/operations/immutability.h"
 #include "metadata/operations/operation.h"
@@ -145,6 +146,8 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
   }
   if (step.kind() == Step::ENTRY) {
     QFS_RETURN_IF_ERROR(prepare_entry(tables, inode.find_record(), step));
+    QFS_RETURN_IF_ERROR(
+        check_volume_in_scope(mutation.principal, inode.get_attributes().volume_id()));
     QFS_RETURN_IF_ERROR(
         check_entry_mutable(mutation.request, inode.get_attributes(), step.has_old_entry()));
     if (targets.unlinked_entries.empty()) return {};

@@ -9,10 +9,10 @@ namespace quorumfs {
 namespace {
 
 // Limits the rate of background loops that repeat a failed call at once.
-constexpr Duration kVersionRefusalDelay = 50ms;
+constexpr Duration kAccessRefusalDelay = 50ms;
 
 Task<Result<void>> return_delayed_refusal(Runtime& runtime, Error error, Deadline deadline) {
-  co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kVersionRefusalDelay));
+  co_await runtime.sleep_until(std::min(deadline, runtime.get_time() + kAccessRefusalDelay));
   co_return Failure(std::move(error));
 }
 
@@ -90,7 +90,7 @@ Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& at
                                              Deadline deadline, GroupCallOptions options,
                                              Routing routing) {
   // The search for a leader would take the nodes' refusals for an outage.
-  if (const Result<void> supported = check_own_version(rpc_client_, state_->context.cluster_view);
+  if (const Result<void> supported = check_own_access(rpc_client_, state_->context.cluster_view);
       !supported) {
     return return_delayed_refusal(state_->context.runtime, supported.error(), deadline);
   }

@@ -23,12 +23,14 @@ Buffer encode_routing_header(RoutingHeader header) {
                         (header.is_relayed ? kRelayedFlag : 0) |
                         (header.principal.access == Access::kNode ? kNodePrincipalFlag : 0);
   const uint64_t max_age_ns = header.max_connection_age / 1ns;
-  return Buffer::copy_from(encode_key(header.group_id, header.term, max_age_ns, flags));
+  return Buffer::copy_from(
+      encode_key(header.group_id, header.term, max_age_ns, header.principal.credential_id, flags));
 }
 
 Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
   constexpr size_t kMaxAgeOffset = sizeof(GroupId) + sizeof(uint64_t);
-  constexpr size_t kHeaderBytes = kMaxAgeOffset + sizeof(uint64_t) + 1;
+  constexpr size_t kCredentialOffset = kMaxAgeOffset + sizeof(uint64_t);
+  constexpr size_t kHeaderBytes = kCredentialOffset + sizeof(CredentialId) + 1;
   if (payload.size() != kHeaderBytes) {
     return make_error(ErrorCode::kProtocolError, "routing header: expected {} bytes, actual {}",
                       kHeaderBytes, payload.size());
@@ -43,7 +45,8 @@ Result<RoutingHeader> decode_routing_header(const Buffer& payload) {
       (flags & kForwardedFlag) != 0,
       Duration(decode_key_integer<uint64_t>(payload.get_view(), kMaxAgeOffset)),
       (flags & kRelayedFlag) != 0,
-      Principal{(flags & kNodePrincipalFlag) != 0 ? Access::kNode : Access::kClient}};
+      Principal{(flags & kNodePrincipalFlag) != 0 ? Access::kNode : Access::kClient,
+                decode_key_integer<CredentialId>(payload.get_view(), kCredentialOffset)}};
 }
 
 Buffer encode_leadership(const Leadership& leadership) {

@@ -6,7 +6,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/time.h"
-#include "rpc/principal.h"
+#include "io/network/principal.h"
 
 namespace quorumfs {
 

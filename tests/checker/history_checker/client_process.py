@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from .contention_workload import run_job_thread, run_log_observer_thread, run_log_thread
+from .credential_workload import run_credential_thread
 from .file_workload import (
     audit_files, get_client_directory, run_file_thread, run_private_log_thread, run_stream_thread,
 )
@@ -104,6 +105,10 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
         )
         functions["quota"] = functools.partial(
             run_quota_thread, file_system.client, recorder, stop_event
+        )
+    if isinstance(file_system, Library) and options.config:
+        functions["credential"] = functools.partial(
+            run_credential_thread, file_system.client, options.config, recorder, stop_event
         )
     if client == 0:
         functions["swapper"] = paths.run_directory_swapper

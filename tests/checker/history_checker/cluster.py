@@ -85,6 +85,7 @@ class Cluster:
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._history_ids = itertools.count()
         self._environment = os.environ | {
+            "QUORUMFS_BINARY": str(self._binary),
             "QUORUMFS_CONFIG": str(directory / "site/admin.toml"),
             "PYTHONPATH": f"{Path(__file__).parents[1]}:{build_directory / 'python'}",
         }

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from .cells import CORRUPT_TOKEN
 from .contention_workload import JOB_KEY, LOG_KEY, find_overwritten_appends, find_repeated_claims
+from .credential_workload import CREDENTIAL_KEY, find_credential_violations
 from .history import Fault, History, LoadInterval, Operation, Result
 from .immutable_workload import (
     FRAME_KEY, TREE_KEY, UNNAMED_KEY, find_frame_violations, find_tree_violations,
@@ -43,6 +44,7 @@ _RULES_BY_KEY = {
     LOG_KEY: ("overwritten_append", find_overwritten_appends),
     JOB_KEY: ("repeated_rename", find_repeated_claims),
     QUOTA_KEY: ("quota", find_quota_violations),
+    CREDENTIAL_KEY: ("credential", find_credential_violations),
     SNAPSHOT_KEY: ("snapshot", find_snapshot_violations),
     FRAME_KEY: ("write_once", find_frame_violations),
     TREE_KEY: ("published_tree", find_tree_violations),

@@ -32,6 +32,16 @@ TEST_F(DatagramCipherTest, KeyOfAnotherClusterIsRefused) {
   EXPECT_EQ(node.decrypt_datagram(foreign_node.encrypt_datagram(kPlaintext)), std::nullopt);
 }
 
+TEST_F(DatagramCipherTest, KeyOfOneCredentialIsUselessForAnother) {
+  ClusterKey key = derive_client_key(node_key, 1);
+  DatagramCipher holder(key);
+  EXPECT_TRUE(holder.decrypt_datagram(node.encrypt_datagram("reply", 1)));
+  EXPECT_FALSE(holder.decrypt_datagram(node.encrypt_datagram("reply", 2)));
+  EXPECT_FALSE(holder.decrypt_datagram(client.encrypt_datagram("shard")));
+  key.credential_id = 2;
+  EXPECT_FALSE(node.decrypt_datagram(DatagramCipher(key).encrypt_datagram("shard")));
+}
+
 TEST_F(DatagramCipherTest, EveryChangedBitAndEveryTruncationIsRefused) {
   const std::string datagram(client.encrypt_datagram(kPlaintext));
   for (size_t bit_index = 0; bit_index < datagram.size() * 8; ++bit_index) {

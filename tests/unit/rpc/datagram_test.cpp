@@ -279,6 +279,21 @@ TEST_F(UdpDatagramTest, OnlyPayloadsAboveTheLimitOpenAConnection) {
   }
 }
 
+TEST_F(UdpDatagramTest, AuthorizerGetsTheCredentialOfEachDatagram) {
+  const std::string address = "127.0.0.1:" + start_server("127.0.0.1");
+  server.set_authorizer([](CredentialId credential_id, uint16_t) -> Result<CredentialPointer> {
+    if (credential_id == 1) return nullptr;
+    return make_error(ErrorCode::kPermissionDenied, "refused");
+  });
+  for (const CredentialId credential_id : {0, 1, 2, 1}) {
+    const Result<void> result =
+        call_with_key(derive_client_key(node_key, credential_id), address, 1);
+    EXPECT_TRUE(credential_id == 1 ? is_ok(result)
+                                   : is_error(result, ErrorCode::kPermissionDenied));
+  }
+  EXPECT_EQ(server.get_accepted_connection_count(), 0);
+}
+
 TEST_F(UdpDatagramTest, ReplyComesFromTheAddressThatReceivedTheRequest) {
   EXPECT_TRUE(call_with_key(node_key, "127.0.0.2:" + start_server("0.0.0.0"), 1));
   EXPECT_EQ(server.get_accepted_connection_count(), 0);

@@ -197,7 +197,9 @@ TEST_P(SecureRpcTest, ClientKeyCannotCallNodeMethod) {
 TEST_P(SecureRpcTest, WrongKeyIsRefusedWithCause) {
   ClusterKey relabelled_client_key = derive_client_key(node_key);
   relabelled_client_key.access = Access::kNode;
-  for (const ClusterKey& key : {generate_node_key(), relabelled_client_key}) {
+  ClusterKey key_with_other_id = derive_client_key(node_key, 1);
+  key_with_other_id.credential_id = 2;
+  for (const ClusterKey& key : {generate_node_key(), relabelled_client_key, key_with_other_id}) {
     const auto result = call_with_key(key, kEcho);
     ASSERT_TRUE(is_error(result, ErrorCode::kNotSent));
     EXPECT_THAT(result.error().message, HasSubstr("key_file"));

@@ -101,7 +101,7 @@ TEST_F(SecureNetworkTest, HandshakesCompleteWhileTheListenersOwnerIsBlocked) {
       [&] { return std::ranges::count_if(servers, &Endpoint::is_closed) == kClientCount; }));
   for (const Endpoint& server : servers) {
     EXPECT_EQ(server.input, "text");
-    EXPECT_EQ(server.stream->get_peer_access(), Access::kNode);
+    EXPECT_EQ(server.stream->get_peer_principal().access, Access::kNode);
   }
 }
 

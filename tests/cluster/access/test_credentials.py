@@ -1,0 +1,176 @@
+import contextlib
+import errno
+import fcntl
+import os
+import stat
+import subprocess
+import tomllib
+import uuid
+
+import pytest
+
+from library_support import quorumfs
+from local_cluster import wait_until
+from mount_support import add_mount, expect_errno, open_descriptor, run_as_user
+
+USER_ID = 1234
+
+
+def create_credential(cluster, *arguments, name=None, root_volume=""):
+    """Return the path of a client configuration with the new key."""
+    key_path = cluster.directory / f"{uuid.uuid4().hex}.key"
+    cluster.run_command("credential", "create", name or key_path.stem, key_path, *arguments)
+    assert stat.S_IMODE(key_path.stat().st_mode) == 0o600
+    seeds = tomllib.loads(cluster.config_path.read_text())["seeds"]
+    config_path = key_path.with_suffix(".toml")
+    config_path.write_text(f"key_file = '{key_path}'\nseeds = {seeds}\n"
+                           f"[client]\nroot_volume = '{root_volume}'\n")
+    return config_path
+
+
+@contextlib.contextmanager
+def mount_with_credential(cluster, *arguments, **options):
+    with add_mount(cluster, "--config", create_credential(cluster, *arguments, **options)) as mount:
+        yield mount[0]
+
+
+def create_volume(cluster, parent=""):
+    """Return the path of a new volume. Its file `file` contains that path."""
+    path = f"{parent}/{uuid.uuid4().hex}"
+    cluster.run_command("volume", "create", path)
+    directory = cluster.mounts[0] / path[1:]
+    directory.chmod(0o777)
+    (directory / "file").write_text(path)
+    return path
+
+
+def get_command_error(cluster, *arguments):
+    result = cluster.run_command(*arguments, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def test_mount_shows_only_the_volumes_of_its_credential(shared_cluster):
+    volume = create_volume(shared_cluster)
+    included, excluded = (create_volume(shared_cluster, volume) for _ in range(2))
+    shared_cluster.run_command("volume", "set", volume, "--bytes", "1GiB")
+    for path in (volume, excluded):
+        shared_cluster.run_command("snapshot", "create", path, "first")
+    with mount_with_credential(shared_cluster, "--volume", volume, "--volume", included) as root:
+        subprocess.run("ls -al . && mkdir -p a/b/c && cp file a/b/c && rm file", shell=True,
+                       cwd=root, check=True)
+        assert (shared_cluster.mounts[0] / volume[1:] / "a/b/c/file").read_text() == volume
+        assert (root / ".snapshots/first/file").read_text() == volume
+        assert (root / os.path.basename(included) / "file").read_text() == included
+        assert os.statvfs(root).f_blocks * os.statvfs(root).f_frsize == 1 << 30
+        for name in ("file", ".snapshots/first/file"):
+            with expect_errno(errno.EACCES):
+                (root / os.path.basename(excluded) / name).read_text()
+
+
+def test_mount_of_a_volume_follows_the_changes_of_other_mounts(shared_cluster):
+    volume = create_volume(shared_cluster, create_volume(shared_cluster))
+    remote = shared_cluster.mounts[0] / volume[1:]
+    (remote / "old/child").mkdir(parents=True)
+    (remote / "new").mkdir()
+    with (mount_with_credential(shared_cluster, "--volume", volume, "--root-squash") as root,
+          open_descriptor(root / "old/child", os.O_RDONLY) as directory,
+          open_descriptor(root / "file", os.O_RDONLY) as file):
+        (remote / "old/child").rename(remote / "new/child")
+        os.truncate(remote / "file", 5000)
+        assert os.lseek(file, 0, os.SEEK_END) == 5000
+        wait_until(lambda: os.stat("..", dir_fd=directory).st_ino == (remote / "new").stat().st_ino)
+
+
+def test_commands_and_library_start_at_the_selected_volume(shared_cluster):
+    volumes = [create_volume(shared_cluster) for _ in range(2)]
+    arguments = ["--volume", volumes[0], "--volume", volumes[1] + "/"]
+    config_path = create_credential(shared_cluster, *arguments, root_volume=volumes[1])
+    assert quorumfs.FileSystem(config_path).open("/../file", "rb").read() == volumes[1].encode()
+    usage = shared_cluster.get_report("volume", "usage", "/", "--config", config_path)
+    assert usage["inode_count"] == 2
+    assert "permission_denied" in get_command_error(shared_cluster, "fsck", "--config", config_path)
+
+    config_path = create_credential(shared_cluster, *arguments, root_volume="/")
+    assert "root_volume" in get_command_error(shared_cluster, "ls", "--config", config_path)
+
+
+def test_read_only_mount_reads_and_takes_shared_locks(shared_cluster):
+    volume = create_volume(shared_cluster)
+    with mount_with_credential(shared_cluster, "--read-only") as root:
+        path = root / volume[1:] / "file"
+        with open(path) as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+            assert file.read() == volume
+            with expect_errno(errno.EACCES):
+                fcntl.flock(file, fcntl.LOCK_EX)
+        for change in (path.unlink, lambda: path.chmod(0o600), lambda: open(path, "a"),
+                       path.with_name("new").mkdir):
+            with expect_errno(errno.EROFS):
+                change()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_root_squash_refuses_changes_by_root_only(shared_cluster):
+    volume = create_volume(shared_cluster)
+    with mount_with_credential(shared_cluster, "--root-squash", "--volume", volume) as root:
+        path = root / "user_file"
+
+        def create_file():
+            path.write_text("data")
+            subprocess.run(["cp", "-p", path, root / "copy"], check=True)
+            with expect_errno(errno.EACCES):
+                path.chmod(0o4755)
+
+        run_as_user(USER_ID, create_file)
+        for change in (path.unlink, lambda: os.chown(path, 0, 0), lambda: open(path, "a")):
+            with expect_errno(errno.EACCES):
+                change()
+        assert path.read_text() == "data"
+
+
+def test_failed_creation_leaves_no_key_and_no_credential(shared_cluster, tmp_path):
+    name = uuid.uuid4().hex
+    create_credential(shared_cluster, "--read-only", "--volume", "/", name=name)
+    credentials = shared_cluster.get_report("credential", "list")["credentials"]
+    assert credentials[-1] | {"id": None} == {
+        "name": name, "id": None, "volumes": [{"path": "/", "volume_id": 0}],
+        "is_read_only": True, "squashes_root": False}
+    shared_cluster.run_command("mkdir", f"/{name}")
+    key_path = tmp_path / "key"
+    for arguments, expected_message in [
+        ([name, key_path], "already_exists"),
+        (["default", key_path], "invalid_argument"),
+        (["new", shared_cluster.directory / "client.key"], "already_exists"),
+        (["new", tmp_path / "absent/key"], "not_found"),
+        (["new", key_path, "--volume", f"/{name}"], "not the root of a volume"),
+        (["new", key_path, *["--volume", "/"] * 17], "the limit is 16"),
+    ]:
+        error = get_command_error(shared_cluster, "credential", "create", *arguments)
+        assert expected_message in error
+    assert not key_path.exists()
+    assert shared_cluster.get_report("credential", "list")["credentials"] == credentials
+
+
+def test_revocation_stops_only_the_clients_of_that_credential(start_cluster):
+    cluster = start_cluster(node_count=14)
+    with (mount_with_credential(cluster, name="farm") as farm_root,
+          add_mount(cluster, "-o", "hard", "--config",
+                    create_credential(cluster, name="laptop")) as (laptop_root, _)):
+        (farm_root / "log").touch()
+        for name, root in [("laptop", laptop_root), ("default", cluster.mounts[0])]:
+            with open_descriptor(root / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+                os.write(descriptor, b"before ")
+                cluster.run_command("credential", "revoke", name)
+                # The mount may not have learnt the cause yet.
+                with expect_errno(errno.EACCES, errno.EIO):
+                    os.write(descriptor, b"after ")
+                with expect_errno(errno.EACCES):
+                    (root / "log").read_text()
+        assert "is revoked" in get_command_error(cluster, "ls")
+        assert "not_found" in get_command_error(cluster, "credential", "revoke", "laptop")
+        with open(farm_root / "log", "a") as file:
+            file.write("farm")
+        assert (farm_root / "log").read_text() == "before before farm"
+    credentials = cluster.get_report("credential", "list")["credentials"]
+    assert [credential["name"] for credential in credentials] == ["farm"]
