@@ -16,8 +16,10 @@ as_root=(env DEBIAN_FRONTEND=noninteractive)
 "${as_root[@]}" apt-get update
 "${as_root[@]}" apt-get install --yes --no-install-recommends "${missing_packages[@]}"
 
-# The package enables and starts a server. The tests run their own.
-if [[ " ${missing_packages[*]} " == *" prometheus "* ]]; then
-  "${as_root[@]}" update-rc.d prometheus disable
-  "${as_root[@]}" invoke-rc.d prometheus stop
-fi
+# These packages enable and start servers. The tests run their own.
+for entry in prometheus:prometheus samba:smbd samba:nmbd; do
+  if [[ " ${missing_packages[*]} " == *" ${entry%:*} "* ]]; then
+    "${as_root[@]}" update-rc.d "${entry#*:}" disable
+    "${as_root[@]}" invoke-rc.d "${entry#*:}" stop
+  fi
+done

@@ -5,6 +5,11 @@
 
 namespace quorumfs {
 
+inline std::shared_ptr<const InodeAcls> to_inode_acls(const proto::InodeAttributes& attributes) {
+  if (attributes.access_acl().empty() && attributes.default_acl().empty()) return nullptr;
+  return std::make_shared<InodeAcls>(InodeAcls{attributes.access_acl(), attributes.default_acl()});
+}
+
 inline FileAttributes to_file_attributes(const proto::InodeAttributes& attributes) {
   return {.handle = {attributes.inode_id(), attributes.generation()},
           .mode = attributes.mode(),
@@ -26,7 +31,8 @@ inline FileAttributes to_file_attributes(const proto::InodeAttributes& attribute
           .is_immutable = attributes.is_immutable(),
           .allows_unlinked_writes = attributes.allows_unlinked_writes(),
           .volume_id = attributes.volume_id(),
-          .is_converting = attributes.is_converting()};
+          .is_converting = attributes.is_converting(),
+          .acls = to_inode_acls(attributes)};
 }
 
 inline DirectoryPage to_directory_page(proto::ReadDirectoryResponse response) {

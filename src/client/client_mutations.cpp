@@ -3,6 +3,7 @@
 
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
+#include "common/posix_acl.h"
 
 namespace quorumfs {
 namespace {
@@ -55,7 +56,8 @@ proto::MutationRequest make_create_request(InodeId directory_id, std::string nam
   proto::CreateInode& create = *request.mutable_create_inode();
   create.set_directory_id(directory_id);
   create.set_name(std::move(name));
-  create.set_mode(file_type | (inode.mode & kPermissionMask));
+  create.set_mode(file_type | (inode.mode & kPermissionMask & ~inode.umask));
+  create.set_umasked_permissions(inode.mode & inode.umask);
   create.set_uid(inode.uid);
   create.set_gid(inode.gid);
   create.set_device(inode.device_number);
@@ -86,7 +88,8 @@ proto::ExistingFileAction get_existing_file_action(CreateMode mode) {
   return proto::EXISTING_FILE_FAIL;
 }
 
-Task<Result<void>> discard_response(Task<Result<proto::MutationResponse>> mutation) {
+template <typename Response>
+Task<Result<void>> discard_response(Task<Result<Response>> mutation) {
   QFS_CO_RETURN_IF_ERROR(co_await mutation);
   co_return Result<void>{};
 }
@@ -223,6 +226,9 @@ Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, Attribute
   if (changes.is_write_once) change.set_is_write_once(*changes.is_write_once);
   if (changes.allows_unlinked_writes)
     change.set_allows_unlinked_writes(*changes.allows_unlinked_writes);
+  if (changes.access_acl) change.set_access_acl(*changes.access_acl);
+  if (changes.default_acl) change.set_default_acl(*changes.default_acl);
+  change.set_clears_set_group_id_bit(changes.clears_set_group_id_bit);
   change.set_sets_immutable(changes.sets_immutable);
   change.set_sets_removing(changes.sets_removing);
   change.set_clears_set_id_bits(changes.clears_set_id_bits);
@@ -252,6 +258,11 @@ Task<Result<FileAttributes>> Client::allocate_range(FileHandle handle, uint64_t 
 Task<Result<void>> Client::set_extended_attribute(FileHandle handle, std::string name,
                                                   std::optional<std::string> value,
                                                   ExtendedAttributeMode mode) {
+  if (is_acl_name(name)) {
+    AttributeChanges changes;
+    (name == kAccessAclName ? changes.access_acl : changes.default_acl) = value.value_or("");
+    return discard_response(set_attributes(handle, std::move(changes)));
+  }
   proto::MutationRequest request;
   proto::SetExtendedAttribute& change = *request.mutable_set_extended_attribute();
   change.set_inode_id(handle.inode_id);

@@ -14,6 +14,12 @@
 
 namespace quorumfs {
 
+// As in proto::InodeAttributes.
+struct InodeAcls {
+  std::string access_acl;
+  std::string default_acl;
+};
+
 struct FileAttributes {
   FileHandle handle;
   // File type and permission bits, as in st_mode.
@@ -43,6 +49,8 @@ struct FileAttributes {
   VolumeId volume_id = kRootVolumeId;
   // A directory whose subtree may still have inodes of another volume.
   bool is_converting = false;
+  // Null if the inode has neither ACL.
+  std::shared_ptr<const InodeAcls> acls;
   // Until then a directory's entry, mode and owner cannot change, so a kernel may cache them. In
   // the past for other types, and without ClientOptions::pins_directories, except in published
   // trees.
@@ -60,6 +68,12 @@ struct FileAttributes {
   bool needs_writer_registration() const {
     return is_regular_file() && is_write_once && !has_final_contents();
   }
+  std::string_view get_access_acl() const { return acls ? acls->access_acl : std::string_view(); }
+  std::string_view get_default_acl() const { return acls ? acls->default_acl : std::string_view(); }
+  bool has_same_acls(const FileAttributes& other) const {
+    return get_access_acl() == other.get_access_acl() &&
+           get_default_acl() == other.get_default_acl();
+  }
   bool is_volume_root() const { return handle.inode_id == get_volume_root_id(volume_id); }
 };
 
@@ -71,6 +85,8 @@ using FileClaim = std::shared_ptr<const FileHandle>;
 struct InodeTemplate {
   // Permission bits. Only Client::create_special_file() reads the file type bits.
   uint32_t mode = 0644;
+  // These bits are removed from `mode`, unless the directory has a default ACL.
+  uint32_t umask = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
   uint64_t device_number = 0;
@@ -106,6 +122,10 @@ struct AttributeChanges {
   std::optional<bool> is_buffered;
   std::optional<bool> is_write_once;
   std::optional<bool> allows_unlinked_writes;
+  // As in proto::SetAttributes. They apply before `mode`.
+  std::optional<std::string> access_acl;
+  std::optional<std::string> default_acl;
+  bool clears_set_group_id_bit = false;
   // Irreversible, and not combined with other changes. See proto::SetAttributes.
   bool sets_immutable = false;
   bool sets_removing = false;

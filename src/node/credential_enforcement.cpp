@@ -9,6 +9,7 @@
 #include "protocol/replication_methods.h"
 #include "protocol/segment_methods.h"
 #include "protocol/session_methods.h"
+#include "protocol/snapshot_diff_methods.h"
 #include "protocol/snapshot_methods.h"
 #include "protocol/storage_methods.h"
 #include "protocol/volume_methods.h"
@@ -23,6 +24,7 @@ bool is_allowed_with_volume_scope(uint16_t method_id) {
     case kChangeSnapshots.id:
     case kCommit.id:
     case kCompareRoutes.id:
+    case kCompareSnapshots.id:
     case kGetAttributes.id:
     case kGetClusterMap.id:
     case kGetClusterUsage.id:

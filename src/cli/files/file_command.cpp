@@ -45,7 +45,7 @@ Task<Result<void>> run_with_new_client(EventLoop& loop, std::string config_path,
 }
 
 InodeTemplate make_owned_inode(uint32_t permissions) {
-  return {.mode = permissions & 0777 & ~kUmask, .uid = geteuid(), .gid = getegid()};
+  return {.mode = permissions & 0777, .umask = kUmask, .uid = geteuid(), .gid = getegid()};
 }
 
 std::string get_base_name(std::string_view path) {

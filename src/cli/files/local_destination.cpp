@@ -11,6 +11,7 @@
 #include "cli/files/local_replacement.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
+#include "common/posix_acl.h"
 #include "io/process/descriptor.h"
 
 namespace quorumfs {
@@ -31,10 +32,22 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
     std::ignore = lchown(path.c_str(), -1, attributes.gid);
     if (!attributes.is_directory()) mode &= ~(S_ISUID | S_ISGID);
   }
+  // The copy may have inherited its directory's default ACL.
+  for (const char* name : {kAccessAclName, kDefaultAclName}) {
+    if (!metadata.extended_attributes.contains(name) &&
+        lgetxattr(path.c_str(), name, nullptr, 0) > 0 && lremovexattr(path.c_str(), name) != 0) {
+      return make_system_error(errno, fmt::format("removexattr {} of {}", name, path));
+    }
+  }
   Result<void> result;
-  for (const auto& [name, value] : metadata.extended_attributes) {
+  // In this order, an ACL removes the owner's write permission only after the "user." attributes.
+  const ExtendedAttributes& values = metadata.extended_attributes;
+  for (auto attribute = values.rbegin(); attribute != values.rend(); ++attribute) {
+    const auto& [name, value] = *attribute;
     if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0) {
       result = make_system_error(errno, fmt::format("setxattr {} of {}", name, path));
+      // Without the ACL, its mask would apply to the owning group.
+      if (name == kAccessAclName) mode &= ~S_IRWXG;
     }
   }
   if (!attributes.is_symlink() && chmod(path.c_str(), mode) != 0) {
@@ -72,7 +85,7 @@ Result<void> copy_permissions(const std::string& path, const struct stat& status
     return make_system_error(errno, "keep the group of " + path);
   }
   // The new file may have inherited the directory's default ACL.
-  removexattr(new_path.c_str(), "system.posix_acl_access");
+  removexattr(new_path.c_str(), kAccessAclName);
   QFS_ASSIGN_OR_RETURN(ExtendedAttributes attributes, read_all_extended_attributes({path}));
   // A write would clear it.
   attributes.erase("security.capability");

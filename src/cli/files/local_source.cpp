@@ -8,6 +8,7 @@
 #include "cli/files/local_file.h"
 #include "cli/files/local_tree.h"
 #include "cli/output.h"
+#include "common/extended_attribute_names.h"
 
 namespace quorumfs {
 namespace {
@@ -141,7 +142,7 @@ Task<Result<ExtendedAttributes>> LocalSource::read_extended_attributes(SourceEnt
   }));
   std::erase_if(attributes, [&](const auto& attribute) {
     const std::string& name = attribute.first;
-    if (name.starts_with("user.") || name.starts_with("trusted.")) return false;
+    if (is_supported_attribute_name(name)) return false;
     if (skipped_attribute_names_.insert(name).second) {
       fmt::print(stderr,
                  "quorumfs: warning: the unsupported attribute {} is not copied, first from {}\n",

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "cli/files/local_file.h"
+#include "common/extended_attribute_names.h"
 
 namespace quorumfs {
 namespace {
@@ -14,12 +15,6 @@ namespace {
 // For the calls that have no variant with a directory descriptor.
 std::string get_descriptor_path(int descriptor) {
   return fmt::format("/proc/self/fd/{}/", descriptor);
-}
-
-// The others belong to this machine, like the labels of SELinux.
-bool is_mirrored_attribute(std::string_view name) {
-  return name.starts_with("user.") || name.starts_with("trusted.") ||
-         name.starts_with("system.posix_acl_");
 }
 
 // A repetition would fail again. ext4 gives ENOSPC for attributes beyond one block.
@@ -171,7 +166,8 @@ Result<void> LocalEntry::set_extended_attributes(const ExtendedAttributes& attri
   const std::vector<std::string> old_names =
       absl::StrSplit(std::string(buffer.data(), length), '\0', absl::SkipEmpty());
   for (const std::string& name : old_names) {
-    if (!is_mirrored_attribute(name)) continue;
+    // The others belong to this machine, like the labels of SELinux.
+    if (!is_supported_attribute_name(name)) continue;
     QFS_RETURN_IF_ERROR(check_call(lremovexattr(path.c_str(), name.c_str()), "removexattr"));
   }
   // In this order, an ACL removes the owner's write permission only after the "user." attributes.

@@ -4,6 +4,7 @@
 #include "client/path_resolution.h"
 #include "cluster/namespace_repair_state.h"
 #include "common/log.h"
+#include "common/posix_acl.h"
 
 namespace quorumfs {
 namespace {
@@ -15,10 +16,22 @@ InodeTemplate make_inode_template(const CopiedMetadata& metadata, InodeTemplate 
   const FileAttributes& attributes = metadata.attributes;
   default_inode.mode &= attributes.mode;
   if (!metadata.is_preserved) return default_inode;
-  return {.mode = attributes.mode & (S_IFMT | S_ISVTX | ACCESSPERMS),
+  // Until the ACL is copied, its mask must not apply to the owning group.
+  const uint32_t mask_bits = metadata.extended_attributes.contains(kAccessAclName) ? S_IRWXG : 0;
+  return {.mode = attributes.mode & (S_IFMT | S_ISVTX | ACCESSPERMS) & ~mask_bits,
           .uid = attributes.uid,
           .gid = attributes.gid,
           .device_number = attributes.device_number};
+}
+
+// An empty result removes the ACL that the copy may have inherited.
+std::optional<std::string> find_copied_acl(Client& client, const CopiedMetadata& metadata,
+                                           const char* name) {
+  const auto found = metadata.extended_attributes.find(name);
+  if (found != metadata.extended_attributes.end()) return found->second;
+  if (metadata.attributes.is_symlink() || !client.get_cluster_view().check_feature(kAclFeature))
+    return std::nullopt;
+  return "";
 }
 
 }  // namespace
@@ -105,11 +118,14 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
     QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await client_.list_extended_attributes(handle));
     // The old and the new values together could exceed the inode's limit.
     for (const std::string& name : names) {
+      // Without its ACL, the mask would apply to the owning group.
+      if (is_acl_name(name)) continue;
       QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
       QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, std::nullopt));
     }
   }
   for (const auto& [name, value] : metadata.extended_attributes) {
+    if (is_acl_name(name)) continue;
     QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
     QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, value));
   }
@@ -118,12 +134,15 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
   if (options_.preserves_buffering && (attributes.is_directory() || S_ISREG(attributes.mode)))
     is_buffered = attributes.is_buffered;
   QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
-  QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.mode = attributes.mode,
-                                                                  .uid = attributes.uid,
-                                                                  .gid = attributes.gid,
-                                                                  .atime_ns = attributes.atime_ns,
-                                                                  .mtime_ns = attributes.mtime_ns,
-                                                                  .is_buffered = is_buffered}));
+  QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(
+      handle, {.mode = attributes.mode,
+               .uid = attributes.uid,
+               .gid = attributes.gid,
+               .atime_ns = attributes.atime_ns,
+               .mtime_ns = attributes.mtime_ns,
+               .is_buffered = is_buffered,
+               .access_acl = find_copied_acl(client_, metadata, kAccessAclName),
+               .default_acl = find_copied_acl(client_, metadata, kDefaultAclName)}));
   co_return {};
 }
 

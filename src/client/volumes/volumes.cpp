@@ -51,7 +51,8 @@ Task<Result<void>> create_volume(Client& client, std::string path, InodeTemplate
   creation.set_creates_volume(true);
   creation.set_directory_id(entry.directory_id);
   creation.set_name(entry.name);
-  creation.set_mode(S_IFDIR | (root.mode & ALLPERMS));
+  creation.set_mode(S_IFDIR | (root.mode & ALLPERMS & ~root.umask));
+  creation.set_umasked_permissions(root.mode & root.umask);
   creation.set_uid(root.uid);
   creation.set_gid(root.gid);
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, co_await client.mutate_inode(std::move(request))));

@@ -279,7 +279,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
     if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
   }
   // See is_dead_mount().
-  const bool needs_cluster = opcode_ != FUSE_GETXATTR || !name_.starts_with("system.");
+  const bool needs_cluster = opcode_ != FUSE_GETXATTR || name_ != "system.quorumfs";
   if (result && needs_cluster && !context_.is_connected)
     result = co_await wait_for_connection(context_);
   if (result && !refuse_unauthorized_change()) result = co_await handler;

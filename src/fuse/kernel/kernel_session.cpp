@@ -153,6 +153,8 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kCongestionThreshold;
   connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
+  // The partition applies the umask, unless the directory has a default ACL.
+  connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
   // A new size or mtime then drops no pages. PageInvalidator drops those that have changed.
   connection->want &= ~FUSE_CAP_AUTO_INVAL_DATA;
   connection->want |= connection->capable & FUSE_CAP_EXPLICIT_INVAL_DATA;

@@ -55,6 +55,7 @@ class AttributeRefresher {
   // Answers the LOOKUP, GETATTR, MKNOD, OPEN or REMOVEXATTR if a refresh has caused it, and returns
   // whether it did.
   bool answer_own_request(fuse_req_t request, std::string_view name);
+  bool is_own_thread(pid_t thread_id) const { return accessor_.find_access(thread_id).has_value(); }
   // Ends all waits. Call it when the session stops receiving.
   void stop_refreshes();
 

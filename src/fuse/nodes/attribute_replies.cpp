@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "common/extended_attribute_names.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/nodes/link_removal.h"
 
@@ -16,6 +17,9 @@ constexpr uint64_t kDirectorySizeBytes = 4096;
 constexpr Duration kRecentLookupLifetime = 10ms;
 // How long a caller may take to run after its reply.
 constexpr Duration kMaxSchedulingDelay = 10s;
+// The kernel can cache an ACL between its eviction and the GETATTR that follows, and keeps it after
+// a lookup under a new name. It evicts it again only if that reply has no timeout.
+constexpr Duration kStaleAclLifetime = 1s;
 constexpr Duration kWakeupPollInterval = 100us;
 
 timespec to_timespec(int64_t time_ns) {
@@ -74,6 +78,10 @@ struct stat to_stat(const FileAttributes& attributes) {
 FileAttributes record_attributes(MountContext& context, MountNode& node,
                                  const FileAttributes& attributes, TimePoint request_time) {
   context.frozen_files.detach_nodes_after_rollback();
+  if (const FileAttributes& previous = node.kernel_attributes.get_latest();
+      previous.mode != 0 && !previous.has_same_acls(attributes)) {
+    node.stale_acl_expiry = context.get_time() + kStaleAclLifetime;
+  }
   node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
   const FileAttributes& latest = node.kernel_attributes.get_latest();
   node.mode = latest.mode;
@@ -92,6 +100,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
     ++latest.link_count;
     selection.is_cacheable = false;
   }
+  if (context.get_time() < node.stale_acl_expiry) selection.is_cacheable = false;
   // Another mount can end a frozen generation. `latest` can be from another hard link.
   const double cache_seconds = selection.is_cacheable && !attributes.may_need_recreation() &&
                                        latest.ctime_ns == attributes.ctime_ns
@@ -126,11 +135,14 @@ Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
   return {};
 }
 
-Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes& attributes) {
+Result<void> reply_with_attributes(KernelRequest& request, const MountNode& node,
+                                   const FileAttributes& attributes) {
   MountContext& context = request.get_context();
   const struct stat status = to_stat(attributes);
   fuse_reply_attr(request.get_raw_request(), &status,
-                  get_cache_seconds(context, attributes, context.get_time()));
+                  context.get_time() < node.stale_acl_expiry
+                      ? 0
+                      : get_cache_seconds(context, attributes, context.get_time()));
   return {};
 }
 
@@ -175,22 +187,24 @@ bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
   return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
 }
 
-// Nothing would enforce stored ACLs or security labels. The kernel and ls ask for them often, and
-// get their answer without a metadata request.
 Result<void> check_attribute_namespace(const std::string& name) {
-  if (name.starts_with("user.") || name.starts_with("trusted.")) return {};
+  if (is_supported_attribute_name(name)) return {};
   return make_error(ErrorCode::kNotSupported, "unsupported extended attribute namespace");
+}
+
+void send_attribute_value(fuse_req_t request, std::string_view value, size_t buffer_size) {
+  if (buffer_size == 0) {
+    fuse_reply_xattr(request, value.size());
+  } else if (value.size() > buffer_size) {
+    fuse_reply_err(request, ERANGE);
+  } else {
+    fuse_reply_buf(request, value.data(), value.size());
+  }
 }
 
 Result<void> reply_with_value(KernelRequest& request, const std::string& value,
                               size_t buffer_size) {
-  if (buffer_size == 0) {
-    fuse_reply_xattr(request.get_raw_request(), value.size());
-  } else if (value.size() > buffer_size) {
-    fuse_reply_err(request.get_raw_request(), ERANGE);
-  } else {
-    fuse_reply_buf(request.get_raw_request(), value.data(), value.size());
-  }
+  send_attribute_value(request.get_raw_request(), value, buffer_size);
   return {};
 }
 
@@ -205,7 +219,10 @@ Result<void> reply_with_attribute_names(KernelRequest& request,
 }
 
 InodeTemplate make_inode_template(const KernelRequest& request, mode_t mode) {
-  return {.mode = mode, .uid = request.get_caller().uid, .gid = request.get_caller().gid};
+  return {.mode = mode,
+          .umask = request.get_caller().umask,
+          .uid = request.get_caller().uid,
+          .gid = request.get_caller().gid};
 }
 
 }  // namespace quorumfs

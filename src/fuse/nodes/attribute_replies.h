@@ -29,7 +29,8 @@ Result<void> reply_with_entry(KernelRequest& request, EntryKey entry,
                               const FileAttributes& attributes);
 Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry);
 // `attributes` are a result of record_attributes().
-Result<void> reply_with_attributes(KernelRequest& request, const FileAttributes& attributes);
+Result<void> reply_with_attributes(KernelRequest& request, const MountNode& node,
+                                   const FileAttributes& attributes);
 Result<void> reply_to_setattr(KernelRequest& request, MountNode& node,
                               const FileAttributes& attributes, TimePoint request_time);
 
@@ -47,6 +48,7 @@ bool take_recent_lookup(const KernelRequest& request, MountNode& node);
 // Errors: kNotSupported unless extended attributes like `name` are stored.
 Result<void> check_attribute_namespace(const std::string& name);
 // For getxattr and listxattr. A `buffer_size` of 0 asks for the length.
+void send_attribute_value(fuse_req_t request, std::string_view value, size_t buffer_size);
 Result<void> reply_with_value(KernelRequest& request, const std::string& value, size_t buffer_size);
 // Omits the names that the caller must not see.
 Result<void> reply_with_attribute_names(KernelRequest& request,

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMaxStaleOpenerCount = 4096;
 
 bool needs_ownership(const AttributeChanges& changes) {
-  return changes.mode || changes.uid || changes.gid ||
+  return changes.mode || changes.uid || changes.gid || changes.access_acl || changes.default_acl ||
          changes.atime_ns.value_or(kCurrentTime) != kCurrentTime ||
          changes.mtime_ns.value_or(kCurrentTime) != kCurrentTime;
 }

@@ -1,4 +1,5 @@
 // Requests on the attributes and extended attributes of an inode, and statfs.
+#include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
@@ -7,6 +8,7 @@
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/nodes/link_removal.h"
+#include "fuse/operations/acl_operations.h"
 #include "fuse/operations/attribute_change.h"
 #include "fuse/pages/page_truncation.h"
 #include "protocol/metadata_methods.h"
@@ -70,6 +72,8 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   }
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
+  ++node.pending_fetch_count;
+  const absl::Cleanup end_fetch = [&] { --node.pending_fetch_count; };
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
   if (attributes && attributes->is_frozen && attributes->link_count == 0) {
     // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.
@@ -118,7 +122,7 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   // stat(2) also returns a reply that the kernel does not store.
   if (awaits_repeated_call || has_pending_link_removal(*node))
     context.session.discard_earlier_attribute_replies(node_id);
-  co_return reply_with_attributes(request, attributes);
+  co_return reply_with_attributes(request, *node, attributes);
 }
 
 void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
@@ -241,7 +245,8 @@ Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNod
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
                             co_await context.client.look_up_entry(parent->handle.inode_id, name));
     const FileAttributes& checked = node.kernel_attributes.get_latest();
-    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid)
+    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid &&
+        file.has_same_acls(checked))
       co_return file.handle;
   }
   co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
@@ -282,6 +287,12 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
   co_return reply_with_value(request, value, buffer_size);
+}
+
+void dispatch_getxattr(fuse_req_t request, fuse_ino_t node_id, const char* name,
+                       size_t buffer_size) {
+  if (is_acl_name(name)) return handle_acl_query(request, node_id, name, buffer_size);
+  dispatch_request<handle_getxattr>(request, node_id, name, buffer_size);
 }
 
 KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_id,
@@ -329,6 +340,7 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   if (const FlagAttribute* flag = find_flag_attribute(name)) {
     co_return co_await change_flag(request, node_id, *flag, value.value_or("0"));
   }
+  if (is_acl_name(name)) co_return co_await change_acl(request, *node, name, value.value_or(""));
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
@@ -376,7 +388,7 @@ void register_attribute_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = handle_getattr;
   operations.setattr = handle_setattr;
   operations.statfs = dispatch_request<handle_statfs>;
-  operations.getxattr = dispatch_request<handle_getxattr>;
+  operations.getxattr = dispatch_getxattr;
   operations.listxattr = dispatch_request<handle_listxattr>;
   operations.setxattr = handle_setxattr;
   operations.removexattr = handle_removexattr;

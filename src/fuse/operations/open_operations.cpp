@@ -357,6 +357,7 @@ void dispatch_close(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
 
 bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
   if (caller.uid == 0) return true;
+  if (caller.uid != file.uid && !file.get_access_acl().empty()) return false;
   uint32_t granted_bits = file.mode >> 3;
   if (caller.uid == file.uid) {
     granted_bits = file.mode >> 6;

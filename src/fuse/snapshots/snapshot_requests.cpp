@@ -1,6 +1,7 @@
 #include "fuse/snapshots/snapshot_requests.h"
 
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/operations/acl_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -92,6 +93,10 @@ Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_id, std::string 
                         size_t buffer_size) {
   MountContext& context = request.get_context();
   const SnapshotNode node = context.snapshot_nodes.get_node(node_id);
+  if (is_acl_name(name)) {
+    reply_with_acl(request.get_raw_request(), node.attributes, name, buffer_size);
+    co_return Result<void>{};
+  }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   if (!node.is_snapshot_list()) {
     QFS_CO_ASSIGN_OR_RETURN(

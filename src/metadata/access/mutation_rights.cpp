@@ -69,6 +69,9 @@ Result<void> check_change_within_rights(const proto::Principal& principal,
   if ((change.mode() & kSetIdBits) != 0 && (change.mode() & ~inode.mode()) != 0) {
     return make_root_squash_error("give a file a set-id mode");
   }
+  if ((inode.mode() & kSetIdBits) != 0 && change.has_access_acl()) {
+    return make_root_squash_error("change the ACL of a set-id file");
+  }
   const bool keeps_set_group_id = (inode.mode() & S_ISGID) != 0 && !change.clears_set_id_bits();
   if (keeps_set_group_id && change.has_gid()) {
     return make_root_squash_error("change the group of a setgid file");

@@ -18,8 +18,9 @@ void filter_by_volume(const proto::Credential& credential, VolumeId volume_id,
 template <typename Response>
 void filter_by_inode(const Partition& partition, const proto::Credential& credential,
                      InodeId inode_id, Result<Response>& response) {
+  if (credential.volumes().empty()) return;
   // After a transient failure, the replica may have stopped.
-  if (credential.volumes().empty() || is_transient_failure(response)) return;
+  if (!response && classify_attempt_error(response.error().code) != AttemptOutcome::kFinal) return;
   proto::InodeRecord buffer;
   if (const auto* inode = partition.get_tables().inodes.find_inode(inode_id, buffer)) {
     filter_by_volume(credential, inode->attributes().volume_id(), response);
@@ -113,6 +114,12 @@ void VolumeScopeFilter::filter_response(const Partition&, const proto::Credentia
                                         const proto::ListVolumesRequest& request,
                                         Result<proto::VolumeStatusList>& response) {
   filter_by_optional_volume(credential, request, response);
+}
+
+void VolumeScopeFilter::filter_response(const Partition&, const proto::Credential& credential,
+                                        const proto::CompareSnapshotsRequest& request,
+                                        Result<proto::CompareSnapshotsResponse>& response) {
+  filter_by_volume(credential, request.volume_id(), response);
 }
 
 }  // namespace quorumfs

@@ -2,6 +2,7 @@
 
 #include "metadata/state/partition.h"
 #include "proto/credential.pb.h"
+#include "proto/snapshot_diff.pb.h"
 
 namespace quorumfs {
 
@@ -34,6 +35,9 @@ struct VolumeScopeFilter {
                               const proto::GetUsageRequest&, Result<proto::GetUsageResponse>&);
   static void filter_response(const Partition&, const proto::Credential&,
                               const proto::ListVolumesRequest&, Result<proto::VolumeStatusList>&);
+  static void filter_response(const Partition&, const proto::Credential&,
+                              const proto::CompareSnapshotsRequest&,
+                              Result<proto::CompareSnapshotsResponse>&);
 };
 
 }  // namespace quorumfs

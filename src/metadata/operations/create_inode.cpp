@@ -1,5 +1,6 @@
 #include <absl/strings/escaping.h>
 
+#include "metadata/access/inode_acls.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/operations/update_writers.h"
@@ -74,6 +75,7 @@ Step make_new_inode_step(const proto::Transaction& transaction,
   attributes.set_size(creation.symlink_target().size());
   attributes.set_volume_id(parent.volume_id());
   if (is_directory || S_ISREG(creation.mode())) copy_inherited_flags(parent, attributes);
+  inherit_default_acl(parent.default_acl(), creation.umasked_permissions(), attributes);
   if (creation.is_unnamed()) {
     // Its transaction then ends in this command, so no abort meets a retained file.
     step.set_partition_id(get_inode_partition(creation.directory_id()));

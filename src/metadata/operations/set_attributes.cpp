@@ -1,3 +1,4 @@
+#include "metadata/access/inode_acls.h"
 #include "metadata/operations/immutability.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
@@ -12,11 +13,14 @@ MutationTargets list_attribute_targets(const proto::MutationRequest& request) {
   MutationTargets targets{.changed_file = find_mutated_handle(request)};
   if (change.has_is_write_once()) targets.required_feature = &kWriteOnceFeature;
   if (change.has_allows_unlinked_writes()) targets.required_feature = &kTemporaryFileFeature;
+  if (changes_acl(change)) targets.required_feature = &kAclFeature;
   if (publishes_inode(change)) targets.required_feature = &kPublishedTreeFeature;
   return targets;
 }
 
 Result<void> validate_attributes(const proto::MutationRequest& request) {
+  QFS_RETURN_IF_ERROR(validate_acl(request.set_attributes().access_acl()));
+  QFS_RETURN_IF_ERROR(validate_acl(request.set_attributes().default_acl()));
   return validate_file_range(0, request.set_attributes().size());
 }
 
@@ -41,6 +45,7 @@ Result<void> authorize_attributes(const Mutation& mutation, const InodeUpdate& i
     return make_error(ErrorCode::kNotPermitted, "inode_id={} now has uid={} and gid={}",
                       request.inode_id(), attributes.uid(), attributes.gid());
   }
+  QFS_RETURN_IF_ERROR(check_acl_file_type(request, attributes));
   return request.has_size() ? check_regular_file(inode.get_record()) : Result<void>();
 }
 
@@ -63,9 +68,7 @@ Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, Inode
   proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
   if (request.has_size()) inode.resize_file(request.size(), time_ns);
   if (request.clears_set_id_bits() && is_file) inode.clear_set_id_bits(time_ns);
-  if (request.has_mode()) {
-    attributes.set_mode((attributes.mode() & S_IFMT) | (request.mode() & ALLPERMS));
-  }
+  apply_permission_changes(request, attributes);
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_is_buffered()) attributes.set_is_buffered(request.is_buffered());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/access/inode_acls.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/state/command_codec.h"
 #include "protocol/metadata_methods.h"
@@ -106,6 +107,12 @@ Result<proto::GetExtendedAttributesResponse> get_extended_attributes(
   const proto::InodeRecord* inode = tables.inodes.find_inode(request.inode_id(), buffer);
   QFS_RETURN_IF_ERROR(check_readable(inode, request.inode_id(), request.generation()));
   proto::GetExtendedAttributesResponse response;
+  for (auto& [name, value] : list_acl_attributes(inode->attributes())) {
+    if (request.name().empty()) response.add_names(name);
+    if (request.name() != name) continue;
+    response.set_value(std::move(value));
+    return response;
+  }
   if (request.name().empty()) {
     for (std::string& name : list_extended_attribute_names(tables.store, *inode))
       response.add_names(std::move(name));

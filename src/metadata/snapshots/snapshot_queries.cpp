@@ -1,5 +1,6 @@
 #include "metadata/snapshots/snapshot_queries.h"
 
+#include "metadata/access/inode_acls.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/snapshots/snapshot_view.h"
 #include "protocol/entry_name.h"
@@ -122,8 +123,13 @@ Result<Response> query_snapshot(const PartitionTables& tables, const Request& re
     response.set_end_offset(tables.extent_map.read_snapshot_range(*inode, key.snapshot_id, range,
                                                                   request.extents().min_birth_id(),
                                                                   *response.mutable_extents()));
-  } else if (request.has_extended_attributes() && inode->extended_attribute_count() > 0) {
-    view.read_extended_attributes(inode_id, response);
+  } else if (request.has_extended_attributes()) {
+    if (inode->extended_attribute_count() > 0) view.read_extended_attributes(inode_id, response);
+    for (const auto& [name, value] : list_acl_attributes(inode->attributes())) {
+      proto::ExtendedAttribute& attribute = *response.add_extended_attributes();
+      attribute.set_name(name);
+      attribute.set_value(value);
+    }
   }
   return response;
 }

@@ -150,6 +150,9 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
         check_volume_in_scope(mutation.principal, inode.get_attributes().volume_id()));
     QFS_RETURN_IF_ERROR(
         check_entry_mutable(mutation.request, inode.get_attributes(), step.has_old_entry()));
+    if (mutation.request.has_create_inode() && !inode.get_attributes().default_acl().empty()) {
+      step.mutable_attributes()->set_default_acl(inode.get_attributes().default_acl());
+    }
     if (targets.unlinked_entries.empty()) return {};
     return tables.read_leases.check_not_leased(step.old_entry().inode_id());
   }

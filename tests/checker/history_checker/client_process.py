@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
 
+from .acl_workload import run_acl_thread
 from .contention_workload import run_job_thread, run_log_observer_thread, run_log_thread
 from .credential_workload import run_credential_thread
 from .file_workload import (
@@ -94,6 +95,7 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
     if options.mount:
         directory = options.mount / root
         functions |= {
+            "acl": lambda: run_acl_thread(directory, recorder, client == 0, stop_event),
             "locker": lambda: run_lock_thread(directory, recorder, stop_event),
             "log": lambda: run_log_thread(directory, recorder, stop_event),
             "log_observer": lambda: run_log_observer_thread(directory, stop_event),

@@ -75,6 +75,7 @@ def _run_round(
     for _ in range(_APPEND_COUNT_AFTER_REVOCATION):
         record_call("scoped_append", append)
     record_call("scoped_size", lambda: client.stat(f"{name}/file").size)
+    client.delete_volume(name, recursive=True)
 
 
 def find_credential_violations(operations: list[Operation]) -> Iterator[str]:

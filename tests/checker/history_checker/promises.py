@@ -5,6 +5,7 @@ import itertools
 import math
 from dataclasses import dataclass, field
 
+from .acl_workload import ACL_KEY, find_acl_violations
 from .cells import CORRUPT_TOKEN
 from .contention_workload import JOB_KEY, LOG_KEY, find_overwritten_appends, find_repeated_claims
 from .credential_workload import CREDENTIAL_KEY, find_credential_violations
@@ -45,6 +46,7 @@ _RULES_BY_KEY = {
     JOB_KEY: ("repeated_rename", find_repeated_claims),
     QUOTA_KEY: ("quota", find_quota_violations),
     CREDENTIAL_KEY: ("credential", find_credential_violations),
+    ACL_KEY: ("acl", find_acl_violations),
     SNAPSHOT_KEY: ("snapshot", find_snapshot_violations),
     FRAME_KEY: ("write_once", find_frame_violations),
     TREE_KEY: ("published_tree", find_tree_violations),

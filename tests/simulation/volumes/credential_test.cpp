@@ -4,6 +4,7 @@
 #include "client/snapshots/snapshots.h"
 #include "cluster/credentials.h"
 #include "cluster/methods.h"
+#include "protocol/snapshot_diff_methods.h"
 #include "protocol/snapshot_methods.h"
 #include "protocol/storage_methods.h"
 #include "simulation/volumes/volume_fixture.h"
@@ -161,7 +162,7 @@ TEST_F(CredentialTest, QueriesOutsideTheVolumesAreDenied) {
   EXPECT_EQ(get_guest_error(guest->list_extended_attributes(other_file)), kDenied);
   EXPECT_EQ(get_query_error(kScanInodes), kDenied);
   EXPECT_EQ(get_query_error(kGetLiveRanges), kDenied);
-  EXPECT_EQ(get_query_error(kScanPreservedExtents), kDenied);
+  EXPECT_EQ(get_query_error(kScanPreservedRows), kDenied);
   EXPECT_EQ(get_query_error(kListVolumes), kDenied);
   EXPECT_EQ(get_query_error(kGetVolumeStatus), kDenied);
   EXPECT_EQ(get_query_error(kGetUsage), kDenied);
@@ -182,6 +183,9 @@ TEST_F(CredentialTest, OnlySnapshotsOfTheVolumesAreAccessible) {
     query.set_inode_id(volume_id);
     query.set_entry_name("file");
     EXPECT_EQ(get_query_error(kQuerySnapshot, query, volume_id), expected);
+    proto::CompareSnapshotsRequest comparison;
+    comparison.set_volume_id(volume_id);
+    EXPECT_EQ(get_query_error(kCompareSnapshots, comparison) == kDenied, expected == kDenied);
     proto::ChangeSnapshotsRequest hold;
     hold.set_volume_id(volume_id);
     hold.set_name("first");

@@ -1,0 +1,76 @@
+#include "fuse/operations/acl_operations.h"
+
+#include "fuse/nodes/attribute_replies.h"
+#include "fuse/operations/attribute_change.h"
+
+namespace quorumfs {
+namespace {
+
+KernelRequest::Handler fetch_acl(KernelRequest& request, fuse_ino_t node_id, std::string name,
+                                 size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const TimePoint request_time = context.get_time();
+  const Result<FileAttributes> attributes = co_await context.client.get_attributes(node->handle);
+  if (!has_error(attributes, ErrorCode::kFileGone)) {
+    QFS_CO_RETURN_IF_ERROR(attributes);
+    record_attributes(context, *node, *attributes, request_time);
+  }
+  reply_with_acl(request.get_raw_request(), node->kernel_attributes.get_latest(), name,
+                 buffer_size);
+  co_return Result<void>{};
+}
+
+// libfuse 3.14 does not pass FUSE_SETXATTR_ACL_KILL_SGID on.
+bool may_keep_set_group_id_bit(const KernelRequest& request, gid_t gid) {
+  if (request.get_caller().uid == 0 || request.get_caller().gid == gid) return true;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  groups.resize(
+      std::max(fuse_req_getgroups(request.get_raw_request(), NGROUPS_MAX, groups.data()), 0));
+  return std::ranges::count(groups, gid) > 0;
+}
+
+}  // namespace
+
+void reply_with_acl(fuse_req_t request, const FileAttributes& attributes, std::string_view name,
+                    size_t buffer_size) {
+  const std::string_view acl =
+      name == kAccessAclName ? attributes.get_access_acl() : attributes.get_default_acl();
+  if (!acl.empty()) return send_attribute_value(request, acl, buffer_size);
+  fuse_reply_err(request, ENODATA);
+}
+
+// A permission check or a lookup has just fetched the attributes. But a path reaches the root
+// without a lookup, and the kernel would also use this reply for the caller of a pending GETATTR.
+// The lookup of a file precedes that caller's GETATTR, so this concerns only directories.
+void handle_acl_query(fuse_req_t request, fuse_ino_t node_id, const char* name,
+                      size_t buffer_size) {
+  MountContext& context = KernelSession::get_context(request);
+  const MountNode& node = *context.nodes.get_node(node_id);
+  const bool may_be_stale =
+      node_id == FUSE_ROOT_ID || (S_ISDIR(node.mode) && node.pending_fetch_count > 0);
+  if (may_be_stale && !context.attribute_refresher.is_own_thread(fuse_req_ctx(request)->pid)) {
+    return dispatch_request<fetch_acl>(request, node_id, name, buffer_size);
+  }
+  reply_with_acl(request, node.kernel_attributes.get_latest(), name, buffer_size);
+}
+
+KernelRequest::Handler change_acl(KernelRequest& request, MountNode& node, std::string name,
+                                  std::string acl) {
+  MountContext& context = request.get_context();
+  QFS_CO_RETURN_IF_ERROR(context.client.get_cluster_view().check_feature(kAclFeature));
+  AttributeChanges changes;
+  changes.clears_set_group_id_bit =
+      name == kAccessAclName && !acl.empty() &&
+      !may_keep_set_group_id_bit(request, node.kernel_attributes.get_latest().gid);
+  (name == kAccessAclName ? changes.access_acl : changes.default_acl) = std::move(acl);
+  node.dentry.recent_lookup.reset();
+  const TimePoint request_time = context.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await apply_attribute_changes(request, node, changes, /*has_descriptor=*/false));
+  record_attributes(context, node, attributes, request_time);
+  co_return request.reply_success();
+}
+
+}  // namespace quorumfs

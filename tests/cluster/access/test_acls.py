@@ -1,0 +1,240 @@
+"""POSIX ACLs on two mounts. A local file system is the oracle."""
+
+import errno
+import os
+import random
+import stat
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from mount_support import FORK_CONTEXT, expect_errno, join_processes, start_process
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
+OWNER_TAG, USER_TAG, OWNING_GROUP_TAG, GROUP_TAG, MASK_TAG, OTHER_TAG = 1, 2, 4, 8, 16, 32
+UNDEFINED_ID = 0xFFFFFFFF
+# The first is the primary group.
+GROUPS_BY_UID = {1001: [2001], 1002: [2002, 2001], 1003: [2003], 0: [0]}
+USER_IDS, GROUP_IDS = [1001, 1002, 1003], [2001, 2002, 2003]
+SEEDS = range(int(os.environ.get("QUORUMFS_SEED_COUNT", "2")))
+
+
+@pytest.fixture
+def local_directory():
+    with tempfile.TemporaryDirectory(prefix="quorumfs-acl-") as directory:
+        os.chmod(directory, 0o755)
+        yield Path(directory)
+
+
+def encode_acl(entries):
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+
+
+def make_acl(user_permissions, user_ids=(1001,), other_permissions=0):
+    return encode_acl([
+        (OWNER_TAG, 7, UNDEFINED_ID), *((USER_TAG, user_permissions, uid) for uid in user_ids),
+        (OWNING_GROUP_TAG, 0, UNDEFINED_ID), (MASK_TAG, 7, UNDEFINED_ID),
+        (OTHER_TAG, other_permissions, UNDEFINED_ID)])
+
+
+def draw_acl(generator):
+    keys = [(USER_TAG, uid) for uid in USER_IDS if generator.random() < 0.3]
+    keys += [(GROUP_TAG, gid) for gid in GROUP_IDS if generator.random() < 0.3]
+    if keys or generator.random() < 0.3:
+        keys.append((MASK_TAG, UNDEFINED_ID))
+    keys += [(tag, UNDEFINED_ID) for tag in (OWNER_TAG, OWNING_GROUP_TAG, OTHER_TAG)]
+    return encode_acl((tag, generator.choice([7, generator.randrange(8)]), entry_id)
+                      for tag, entry_id in sorted(keys))
+
+
+def switch_user(uid):
+    os.setgroups(GROUPS_BY_UID[uid])
+    os.setgid(GROUPS_BY_UID[uid][0])
+    os.setuid(uid)
+
+
+def call_as_user(uid, directory, function):
+    """Return the result of function(), or the name of its errno, from a process in directory."""
+    receiver, sender = FORK_CONTEXT.Pipe(duplex=False)
+
+    def send_result():
+        os.chdir(directory)
+        switch_user(uid)
+        try:
+            sender.send(function())
+        except OSError as error:
+            sender.send(errno.errorcode[error.errno])
+
+    process = start_process(send_result)
+    sender.close()
+    result = receiver.recv()
+    join_processes(process)
+    return result
+
+
+def list_paths(root):
+    return [Path(), *sorted(path.relative_to(root) for path in root.rglob("*"))]
+
+
+def draw_operation(generator, root):
+    """Return a uid, the name of an operation, the path that it changes and its function."""
+    paths = [path for path in list_paths(root) if not (root / path).is_symlink()]
+    path = generator.choice(paths)
+    directory = generator.choice([path for path in paths if (root / path).is_dir()])
+    new_path = directory / str(generator.randrange(1000))
+    mode = generator.randrange(0o1000) | generator.choice([0o700, 0o777, 0, 0o2770])
+    umask, acl = generator.choice([0, 0o022, 0o077]), draw_acl(generator)
+    owner = generator.choice(USER_IDS), generator.choice(GROUP_IDS)
+    creations = {
+        "create": lambda: os.close(os.open(new_path, os.O_CREAT | os.O_EXCL, mode & 0o777)),
+        "mkdir": lambda: os.mkdir(new_path, mode),
+        "mknod": lambda: os.mknod(new_path, mode & 0o777),
+        "symlink": lambda: os.symlink("absent", new_path),
+    }
+    changes = {
+        "chmod": lambda: os.chmod(path, mode),
+        "chown": lambda: os.chown(path, *owner),
+        "set_access": lambda: os.setxattr(path, ACCESS_ACL, acl),
+        "set_default": lambda: os.setxattr(path, DEFAULT_ACL, acl),
+        "remove_access": lambda: os.removexattr(path, ACCESS_ACL),
+        "remove_default": lambda: os.removexattr(path, DEFAULT_ACL),
+        "set_user_attribute": lambda: os.setxattr(path, "user.name", b"value"),
+    }
+    name = generator.choice([*creations, *changes, "mkdir", *["set_access", "set_default"] * 2])
+    # Linux versions differ in whether chown clears a setgid bit without group execution.
+    uid = 0 if name == "chown" else generator.choice([0, (root / path).stat().st_uid, owner[0]])
+
+    def run_operation():
+        os.umask(umask)
+        (creations | changes)[name]()
+
+    return uid, name, new_path if name in creations else path, run_operation
+
+
+def describe_inode(path):
+    status = path.lstat()
+    attributes = {name: os.getxattr(path, name).hex()
+                  for name in os.listxattr(path, follow_symlinks=False)}
+    return stat.filemode(status.st_mode), status.st_uid, status.st_gid, attributes
+
+
+def describe_tree(root):
+    return {path: describe_inode(root / path) for path in list_paths(root)}
+
+
+def list_granted_access(root, paths):
+    def probe_paths():
+        return {path: [mask for mask in (1, 2, 4, 6) if os.access(path, mask)] for path in paths}
+
+    return {uid: call_as_user(uid, root, probe_paths) for uid in USER_IDS}
+
+
+def create_random_tree(root):
+    root.mkdir()
+    root.chmod(0o777)
+    generator = random.Random(1)
+    for _ in range(120):
+        call_as_user(0, root, draw_operation(generator, root)[-1])
+    os.setxattr(root, ACCESS_ACL, make_acl(7, other_permissions=5))
+    (root / "private").write_text("contents")
+    subprocess.run(["setfacl", "--set", "u::rw,g::-,g:2001:rw,o::-", root / "private"], check=True)
+    (root / "plain").mkdir()
+    subprocess.run(["setfacl", "-b", root / "plain"], check=True)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_operations_match_a_local_file_system(shared_directories, local_directory, seed):
+    generator = random.Random(seed)
+    for root in (local_directory, shared_directories[0]):
+        root.chmod(0o777)
+    for index in range(120):
+        uid, name, path, function = draw_operation(generator, local_directory)
+        context = f"operation {index}: {name} {path} as {uid}"
+        actual = call_as_user(uid, generator.choice(shared_directories), function)
+        assert actual == call_as_user(uid, local_directory, function), context
+        if actual is None:
+            root = generator.choice(shared_directories)
+            expected_access = list_granted_access(local_directory, [path])
+            assert list_granted_access(root, [path]) == expected_access, context
+            assert describe_inode(root / path) == describe_inode(local_directory / path), context
+    for root in shared_directories:
+        assert describe_tree(root) == describe_tree(local_directory)
+
+
+@pytest.mark.parametrize("command", [
+    "rsync -aAX tree $0", "cp -a tree $0",
+    "tar c --acls --xattrs tree | tar x --acls --xattrs -C $0",
+])
+def test_programs_migrate_a_tree_with_its_acls(shared_directories, local_directory, command):
+    create_random_tree(local_directory / "tree")
+    subprocess.run(["sh", "-c", command, shared_directories[0]], cwd=local_directory, check=True)
+    assert describe_tree(shared_directories[1] / "tree") == describe_tree(local_directory / "tree")
+
+
+def test_copies_and_snapshots_keep_and_enforce_acls(
+    shared_cluster, shared_directories, local_directory
+):
+    source = local_directory / "tree"
+    create_random_tree(source)
+    volume, directory = f"/{shared_directories[0].name}/volume", shared_directories[0] / "volume"
+    shared_cluster.run_command("volume", "create", volume)
+    for parent in (directory, local_directory):
+        os.setxattr(parent, DEFAULT_ACL, make_acl(7))
+    shared_cluster.run_command("put", "-r", source, volume)
+    shared_cluster.run_command("snapshot", "create", volume, "first")
+    mirror = local_directory / "mirror"
+    mirror.mkdir()
+    for _ in range(2):
+        shared_cluster.run_command("mirror", volume, "--name", "copy", "--to-directory", mirror)
+        assert describe_tree(mirror / "tree") == describe_tree(directory / "tree")
+        subprocess.run(["setfacl", "-Rb", directory / "tree"], check=True)
+    shared_cluster.run_command("snapshot", "restore", volume, "first", "tree", f"{volume}/restored")
+    shared_cluster.run_command("get", "-r", f"{volume}/restored", local_directory)
+    shared_cluster.run_command("publish", "--yes", f"{volume}/restored")
+
+    paths = list_paths(source)
+    for copy in (directory / ".snapshots/first/tree", directory / "restored",
+                 local_directory / "restored"):
+        assert list_granted_access(copy, paths) == list_granted_access(source, paths), copy
+        assert describe_tree(copy) == describe_tree(source), copy
+    with expect_errno(errno.EROFS):
+        os.removexattr(directory / ".snapshots/first/tree", ACCESS_ACL)
+    with expect_errno(errno.EPERM):
+        os.removexattr(directory / "restored", ACCESS_ACL)
+
+
+@pytest.mark.parametrize("name", [".", "file"])
+def test_change_applies_at_once_on_a_mount_with_concurrent_checks(shared_directories, name):
+    changed_path = shared_directories[0] / name
+    shared_directories[0].chmod(0o755)
+    changed_path.touch()
+    stop_event = FORK_CONTEXT.Event()
+
+    def repeat_checks():
+        os.chdir(shared_directories[1])
+        switch_user(1002)
+        while not stop_event.is_set():
+            os.access(name, os.R_OK)
+
+    processes = [start_process(repeat_checks) for _ in range(3)]
+    try:
+        for is_granted in [True, False] * 40:
+            os.setxattr(changed_path, ACCESS_ACL, make_acl(7 * is_granted, other_permissions=5))
+            actual = call_as_user(1001, shared_directories[1], lambda: os.access(name, os.R_OK))
+            assert actual == is_granted
+    finally:
+        stop_event.set()
+        join_processes(*processes)
+
+
+def test_acl_beyond_32_entries_is_refused(shared_directories):
+    largest_acl = make_acl(5, range(28))
+    os.setxattr(shared_directories[0], ACCESS_ACL, largest_acl)
+    with expect_errno(errno.E2BIG):
+        os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(5, range(29)))
+    assert os.getxattr(shared_directories[1], ACCESS_ACL) == largest_acl

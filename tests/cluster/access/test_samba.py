@@ -1,0 +1,120 @@
+"""Samba on a mount, with the share options of docs/samba.md."""
+
+import contextlib
+import os
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from local_cluster import REPOSITORY_DIRECTORY, kill_process, wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+USER_IDS = {"root": 0, "nobody": 65534, "artist": 1001, "supervisor": 1002}
+PASSWORD = "test"
+DIRECTORY_OPTIONS = ("private dir", "lock directory", "state directory", "cache directory",
+                     "pid directory", "ncalrpc dir")
+# It runs in new namespaces, so its users and ports do not exist outside the test.
+SERVER_SCRIPT = f"""set -e
+ip link set lo up
+mount --bind passwd /etc/passwd
+mount --bind group /etc/group
+for user in artist supervisor; do
+  printf '{PASSWORD}\\n{PASSWORD}\\n' | pdbedit -s smb.conf -t -a -u $user > /dev/null
+done
+touch is_isolated
+smbd --foreground --no-process-group -s "$PWD/smb.conf" -l "$PWD"
+"""
+
+
+class SambaServer:
+    def __init__(self, directory, pid):
+        self.directory = directory
+        self.pid = pid
+
+    def run_client(self, program, user, *arguments):
+        return subprocess.run(
+            ["nsenter", "--net", "--target", str(self.pid), program, "//127.0.0.1/shows",
+             "--configfile", "smb.conf", "-U", f"{user}%{PASSWORD}", *arguments],
+            cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
+            timeout=120)
+
+    def get_error(self, user, commands):
+        """Return the first NT status that smbclient prints, or None."""
+        result = self.run_client("smbclient", user, "-c", commands)
+        status = re.search(r"NT_STATUS_(\w+)", result.stdout)
+        assert status or result.returncode == 0, result.stdout
+        return status and status[1]
+
+    def run_smbcacls(self, path, *arguments):
+        result = self.run_client("smbcacls", "artist", path, *arguments)
+        assert result.returncode == 0, result.stdout
+        return result.stdout
+
+
+@contextlib.contextmanager
+def run_samba(share_path):
+    manual = (REPOSITORY_DIRECTORY / "docs/samba.md").read_text()
+    share = re.search(r"```ini\n(.*?)```", manual, re.DOTALL)[1]
+    with tempfile.TemporaryDirectory(prefix="quorumfs-samba-") as name:
+        directory = Path(name)
+        directory.chmod(0o755)
+        (directory / "smb.conf").write_text("\n".join([
+            "[global]", "netbios name = GATEWAY", "disable netbios = yes", "load printers = no",
+            f"log file = {directory}/log",
+            *(f"{option} = {directory}" for option in DIRECTORY_OPTIONS),
+            re.sub(r"path = .*", f"path = {share_path}", share)]))
+        (directory / "passwd").write_text(
+            "".join(f"{user}:x:{uid}:{uid}::/:/bin/false\n" for user, uid in USER_IDS.items()))
+        (directory / "group").write_text(
+            "".join(f"{user}_group:x:{uid}:\n" for user, uid in USER_IDS.items()))
+        process = subprocess.Popen(
+            ["unshare", "--net", "--pid", "--mount-proc", "--kill-child",
+             "sh", "-c", SERVER_SCRIPT],
+            cwd=directory, stdin=subprocess.DEVNULL, start_new_session=True)
+        try:
+            server = SambaServer(directory, process.pid)
+            wait_until((directory / "is_isolated").exists)
+            wait_until(lambda: server.get_error("artist", "pwd") is None, description="smbd")
+            yield server
+        finally:
+            # The first process of a PID namespace exits only after all others.
+            for pid in Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split():
+                kill_process(int(pid))
+            process.wait()
+
+
+def test_permissions_from_an_smb_client_apply_to_smb_and_to_other_mounts(shared_directories):
+    shared_directories[0].chmod(0o777)
+    remote_directory = shared_directories[1] / "shot"
+    owner_entry = "ACL:GATEWAY\\artist:ALLOWED/OI|CI/FULL"
+    reader_entry = "ACL:GATEWAY\\supervisor:ALLOWED/OI|CI/READ"
+
+    def can_read_on_other_mount():
+        uid = USER_IDS["supervisor"]
+        return subprocess.run(["cat", remote_directory / "frame"], user=uid, group=uid,
+                              extra_groups=[], capture_output=True).returncode == 0
+
+    with run_samba(shared_directories[0]) as server:
+        contents = os.urandom(300_000)
+        (server.directory / "source").write_bytes(contents)
+        assert server.get_error("artist", "mkdir shot") is None
+        server.run_smbcacls("shot", "--set", f"{owner_entry},{reader_entry}")
+        assert reader_entry in server.run_smbcacls("shot")
+        assert server.get_error("artist", "put source shot/new; rename shot/new shot/frame") is None
+
+        assert server.get_error("supervisor", "get shot/frame copy") is None
+        assert (server.directory / "copy").read_bytes() == contents
+        assert server.get_error("supervisor", "put source shot/frame") == "ACCESS_DENIED"
+        assert can_read_on_other_mount()
+        assert "security.NTACL" in os.listxattr(remote_directory)
+
+        server.run_smbcacls("shot/frame", "--set", owner_entry.replace("OI|CI", "0"))
+        assert server.get_error("supervisor", "get shot/frame copy") == "ACCESS_DENIED"
+        assert not can_read_on_other_mount()
+
+        subprocess.run(["setfacl", "-m", "u:1002:r", remote_directory / "frame"], check=True)
+        assert server.get_error("supervisor", "get shot/frame copy") is None
