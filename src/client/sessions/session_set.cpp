@@ -13,6 +13,8 @@ constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLeaderCheckInterval = 50ms;
 // A client stays recorded this long after its last watch, so that its next needs no log entry.
 constexpr Duration kWatcherRetention = 3s;
+// A client sends an update after one to two times this many acknowledgements.
+constexpr size_t kMaxUnconfirmedChangeCount = 64;
 
 }  // namespace
 
@@ -53,8 +55,20 @@ void SessionSet::request_update(PartitionId partition_id) {
 }
 
 void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id) {
-  sessions_[partition_id].handled_change_ids.push_back(change_id);
-  request_update(partition_id);
+  Session& session = sessions_[partition_id];
+  session.handled_change_ids.push_back(change_id);
+  const NodeId leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
+  if (leader_id == 0 || leader_id != session.connected_leader_id || session.is_relayed ||
+      session.handled_change_ids.size() > kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
+    return request_update(partition_id);
+  }
+  // Responses would be a third of the leader's messages. The next update repeats the id.
+  proto::UpdateSessionRequest request;
+  request.set_client_id(metadata_.get_client_id());
+  request.add_acknowledged_change_ids(change_id);
+  const RoutingHeader header{partition_id, metadata_.get_leadership(partition_id).term};
+  session.needs_update |= !rpc_client_.send(*cluster_view_.find_peer(leader_id), kUpdateSession, request, encode_routing_header(header));
+  start_update(partition_id);
 }
 
 void SessionSet::release_leases(PartitionId partition_id, const proto::ReadLeaseRequest& release) {
