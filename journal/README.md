@@ -98,6 +98,7 @@ Measurements and prototypes, including those that failed.
 - [Runs at fleet size](experiments/fleet-runs.md)
 - [The night at full size](experiments/full-size-night.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
+- [3,000 mounts on one directory or file](experiments/many-mounts.md)
 - [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)

@@ -61,7 +61,9 @@ class MetadataSession {
 
   // Returns the presumed leader, or 0 if there is no connection to it.
   NodeId find_connected_leader(PartitionId partition_id, const RpcClient& rpc_client) const;
-  Leadership get_leadership(PartitionId partition_id) const { return group_client_.get_leadership(partition_id); }
+  Leadership get_leadership(PartitionId partition_id) const {
+    return group_client_.get_leadership(partition_id);
+  }
   // See GroupClient::monitor_leader().
   void monitor_leader(PartitionId partition_id) { group_client_.monitor_leader(partition_id); }
   [[nodiscard]] std::shared_ptr<void> subscribe_to_leader_changes(

@@ -59,7 +59,8 @@ void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id
   session.handled_change_ids.push_back(change_id);
   const NodeId leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
   if (leader_id == 0 || leader_id != session.connected_leader_id || session.is_relayed ||
-      session.handled_change_ids.size() > kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
+      session.handled_change_ids.size() >
+          kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
     return request_update(partition_id);
   }
   // Responses would be a third of the leader's messages. The next update repeats the id.
@@ -67,7 +68,8 @@ void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id
   request.set_client_id(metadata_.get_client_id());
   request.add_acknowledged_change_ids(change_id);
   const RoutingHeader header{partition_id, metadata_.get_leadership(partition_id).term};
-  session.needs_update |= !rpc_client_.send(*cluster_view_.find_peer(leader_id), kUpdateSession, request, encode_routing_header(header));
+  session.needs_update |= !rpc_client_.send(*cluster_view_.find_peer(leader_id), kUpdateSession,
+                                            request, encode_routing_header(header));
   start_update(partition_id);
 }
 

@@ -81,7 +81,6 @@ Task<bool> ClientSession::wait_for_release(uint64_t recall_count, Deadline deadl
 void ClientSession::add_change(const std::shared_ptr<const proto::WatchNotification>& change) {
   changes_.emplace(change->change_id(), change);
   unsent_changes_.push_back(change);
-  schedule_notification();
 }
 
 void ClientSession::acknowledge_change(uint64_t change_id) {

@@ -35,7 +35,9 @@ class ClientSession {
   size_t get_unreleased_count() const { return unreleased_inode_ids_.size(); }
   bool has_released_all_leases() const { return released_count_ == kAllRecalls; }
 
+  // The next response or notification has the change.
   void add_change(const std::shared_ptr<const proto::WatchNotification>& change);
+  void schedule_notification();
   void acknowledge_change(uint64_t change_id);
   bool is_change_acknowledged(uint64_t change_id) const { return !changes_.contains(change_id); }
   // Notified after each release and acknowledgement.
@@ -56,7 +58,6 @@ class ClientSession {
 
  private:
   proto::SessionStatus make_status() const;
-  void schedule_notification();
 
   Runtime& runtime_;
   const PartitionId partition_id_;

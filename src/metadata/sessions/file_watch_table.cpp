@@ -15,6 +15,10 @@ constexpr Duration kMinWatcherWait = MetadataOptions().watch_timeout;
 constexpr uint64_t kMaxReadAheadFileSize = 64 << 10;
 constexpr int kMaxReadAheadExtentCount = 16;
 constexpr Duration kTimeoutStep = 25ms;
+// Followers take over from a leader whose event loop answers their pings late.
+constexpr size_t kNotificationsPerIteration = 8;
+// On a busy loop, the batches grow so that all notifications of a change leave within this time.
+constexpr Duration kMaxNotificationDuration = 150ms;
 
 // Like WaitQueue::wait_until(), but a pause of this process uses at most kTimeoutStep of `timeout`.
 template <typename Predicate>
@@ -237,6 +241,14 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
 
 Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
                                                      Sessions sessions) {
+  const TimePoint start_time = runtime_.get_time();
+  for (size_t index = 0; index < sessions.size(); ++index) {
+    if (index % kNotificationsPerIteration == 0 &&
+        runtime_.get_time() - start_time < kMaxNotificationDuration * index / sessions.size()) {
+      co_await runtime_.yield();
+    }
+    sessions[index].second->schedule_notification();
+  }
   Duration timeout = timeout_;
   for (const auto& [client_id, session] : sessions) {
     const auto is_acknowledged = [&] { return session->is_change_acknowledged(change_id); };

@@ -310,6 +310,40 @@ TEST_P(FileWatchTest, FurtherWatchersOfAPopularFileNeedNoLogEntry) {
   EXPECT_TRUE(simulator.run_until([&] { return count_records() == 0; }, 12s));
 }
 
+struct CountingObserver final : FileWatcher::Observer {
+  Task<void> handle_registration(const proto::WatchedFileState&) override { co_return; }
+  Task<void> handle_change(const proto::WatchNotification&) override {
+    ++notification_count;
+    co_return;
+  }
+
+  int notification_count = 0;
+};
+
+TEST_F(FileWatchTest, ChangeTakesOneMessagePerWatcherAndCausesNoElection) {
+  constexpr int kChangeCount = 3;
+  std::vector<std::shared_ptr<CountingObserver>> observers(1500);
+  for (auto& observer : observers) {
+    WatchingClient& client = add_client();
+    observer = std::make_shared<CountingObserver>();
+    get_value(run_task(*client.client, client.watcher.watch_file(file, observer)));
+  }
+  simulator.run_for(3s);
+  leader_index = wait_for_leader();
+  const uint64_t term = find_replica(leader_index)->get_term();
+  SimulatedHost& leader = cluster.get_host(leader_index);
+  // The notifications then take as long as those of 3,000 mounts.
+  leader.get_processor_costs().system_call = 30us;
+  for (int index = 1; index <= kChangeCount; ++index) {
+    const uint64_t send_count = leader.get_send_count();
+    get_value(run_task(writer, write_byte(file, index)));
+    for (const auto& observer : observers) ASSERT_GE(observer->notification_count, index);
+    EXPECT_LT(leader.get_send_count() - send_count, 2 * observers.size());
+    simulator.run_for(100ms);
+  }
+  EXPECT_EQ(find_replica(leader_index)->get_term(), term);
+}
+
 TEST_P(FileWatchTest, SeriesOfWatchesNeedsOneLogEntryAndIsKnownToTheNextLeader) {
   std::vector<FileHandle> handles;
   while (handles.size() < 30) handles.push_back(create_file(std::to_string(handles.size())));
