@@ -70,6 +70,7 @@ class Consensus {
   Role get_role() const { return role_; }
   // 0 if unknown.
   NodeId get_leader_id() const { return leader_id_; }
+  const Timeouts& get_timeouts() const { return context_.timeouts; }
   // Null unless this replica leads. Valid until the next input or advance().
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
   const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }

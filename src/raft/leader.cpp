@@ -15,6 +15,7 @@ constexpr size_t kMaxHeartbeatBatchesInFlight = 16;
 }  // namespace
 
 Leader::Leader(Context& context) : context_(context), log_(context.get_log()) {
+  context_.timeouts.reset_recent_round_trip();
   update_followers();
   first_index_ = append_entry(EntryKind::kNoOperation, {});
   schedule_heartbeat();

@@ -17,11 +17,16 @@ class Timeouts {
   Duration get_typical_round_trip() const { return typical_round_trip_; }
   void set_typical_round_trip(Duration round_trip) { typical_round_trip_ = round_trip; }
 
+  // Follows the samples sooner, and has none of an earlier leader.
+  Duration get_recent_round_trip() const { return recent_round_trip_; }
+  void reset_recent_round_trip() { recent_round_trip_ = 0s; }
+
   void record_round_trip(Duration round_trip, TimePoint now) {
     const Duration interval = std::min(now - std::exchange(sample_time_, now), kMaxSampleInterval);
     const Duration sample = std::min(round_trip, scale_duration(kMaxSample));
     typical_round_trip_ +=
         (sample - typical_round_trip_) * (interval / 1us) / (kAveragingPeriod / 1us);
+    recent_round_trip_ += (sample - recent_round_trip_) * (interval / 1us) / (kRecentPeriod / 1us);
   }
 
   // How long a voter ignores its leader's appends after a takeover request.
@@ -37,6 +42,7 @@ class Timeouts {
   static constexpr Duration kBaseRoundTrip = 5ms;
   static constexpr int kMaxScale = 8;
   static constexpr Duration kAveragingPeriod = 4s;
+  static constexpr Duration kRecentPeriod = 1s;
   static constexpr Duration kMaxSample = 50ms;
   static constexpr Duration kMaxSampleInterval = 200ms;
 
@@ -48,6 +54,7 @@ class Timeouts {
 
   Options options_;
   Duration typical_round_trip_{0};
+  Duration recent_round_trip_{0};
   TimePoint sample_time_;
 };
 

@@ -19,6 +19,12 @@ constexpr Duration kBacklogMemory = 10s;
 constexpr Duration kLoadedReliefDelay = 2s;
 // Groups that together get at most this share of the queue's turns do not cause its backlog.
 constexpr double kMaxMinorGroupShare = 0.25;
+// A leader is slow if its round trip exceeds twice that of comparable leaders by this margin, in
+// this many samples in a row.
+constexpr Duration kRoundTripMargin = 2ms;
+constexpr int kSlowSampleCount = 3;
+// In demotion periods. Slowness that has lasted for seconds usually lasts longer.
+constexpr int kSlowDemotionFactor = 3;
 
 double compute_cost(uint32_t group_count, double requests_per_second) {
   return group_count * kIdleGroupCost + requests_per_second;
@@ -156,10 +162,42 @@ void LeaderBalancer::publish_load() {
   environment_.batcher.set_leader_load(total_rate);
 }
 
+// Groups with much less load than this node's are faster under any leader.
+bool LeaderBalancer::is_slower_than_other_leaders() {
+  std::vector<Duration> own_round_trips;
+  std::vector<Duration> other_round_trips;
+  for (const auto& [group_id, replica] : replicas_.get_replicas()) {
+    const raft::Consensus& consensus = replica->get_consensus();
+    if (group_id == kControllerGroupId || consensus.get_leader_id() == 0) continue;
+    if (replica->is_leader()) {
+      if (find_movable_replica(group_id) == nullptr) return false;
+      own_round_trips.push_back(consensus.get_timeouts().get_recent_round_trip());
+    } else if (2 * group_loads_[group_id].requests_per_second >=
+               environment_.batcher.get_leader_load()) {
+      other_round_trips.push_back(consensus.get_timeouts().get_typical_round_trip());
+    }
+  }
+  if (own_round_trips.empty() || other_round_trips.size() < 2) return false;
+  const auto median = other_round_trips.begin() + other_round_trips.size() / 2;
+  std::ranges::nth_element(other_round_trips, median);
+  return std::ranges::min(own_round_trips) > 2 * *median + kRoundTripMargin;
+}
+
+// Under load, a takeover needs a much larger delay, and none happens to a saturated leader.
+void LeaderBalancer::hand_over_if_slow() {
+  slow_sample_count_ = is_slower_than_other_leaders() ? slow_sample_count_ + 1 : 0;
+  if (slow_sample_count_ != kSlowSampleCount || environment_.options.takeover_timeout == 0s) return;
+  QFS_LOG_WARNING(
+      "handing over all groups, because other leaders have less than half the round trip");
+  replicas_.avoid_leadership_until(runtime_.get_time() +
+                                   kSlowDemotionFactor * environment_.options.demotion_period);
+}
+
 // Chooses the move that lowers the higher cost of its two nodes most.
 void LeaderBalancer::balance_leaders() {
   update_request_rates();
   if (is_in_maintenance(environment_.node_id)) return transfer_leaders_out_of_rack();
+  hand_over_if_slow();
   if (!environment_.options.is_leader_balancing_enabled) return;
   const double own_rate = environment_.batcher.get_leader_load();
   const double own_cost = compute_cost(environment_.batcher.get_leader_count(), own_rate);

@@ -45,6 +45,8 @@ class LeaderBalancer {
   void transfer_leaders_out_of_rack();
   void update_request_rates();
   void relieve_request_queue();
+  bool is_slower_than_other_leaders();
+  void hand_over_if_slow();
 
   ReplicaEnvironment& environment_;
   Runtime& runtime_;
@@ -65,6 +67,7 @@ class LeaderBalancer {
   TimePoint window_start_time_;
   // AdmissionQueue::get_turn_count() at `window_start_time_`.
   uint64_t window_start_turn_count_ = 0;
+  int slow_sample_count_ = 0;
 };
 
 }  // namespace quorumfs

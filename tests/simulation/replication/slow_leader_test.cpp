@@ -277,6 +277,34 @@ TEST_P(SlowLeaderTest, TwoBusyGroupsOfOneNodeGetDifferentLeadersAndKeepThem) {
   EXPECT_EQ(find_leaders(), leader_ids);
 }
 
+// At this round trip, a takeover needs a delay of 46 ms.
+TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSeconds) {
+  ReplicatedCluster cluster(GetParam(), kVoterCount);
+  cluster.simulator.run_for(10s);
+  const auto write_keys = [&](GroupId group_id) -> Task<void> {
+    while (true) EXPECT_TRUE(is_ok(co_await cluster.insert_async("key", group_id)));
+  };
+  const auto find_leaders = [&] {
+    std::vector<NodeId> leader_ids(kVoterCount);
+    for (GroupId group_id = 0; group_id < kVoterCount; ++group_id)
+      leader_ids[group_id] = cluster.find_leader(group_id);
+    return leader_ids;
+  };
+  const std::vector<NodeId> leader_ids = find_leaders();
+  TaskScope tasks(cluster.client_host);
+  for (GroupId group_id = 0; group_id < kVoterCount; ++group_id) tasks.spawn(write_keys(group_id));
+  cluster.simulator.get_network_options().latency = 7ms;
+  cluster.simulator.run_for(10s);
+  ASSERT_EQ(find_leaders(), leader_ids);
+
+  cluster.get_host(leader_ids[0]).set_network_delay(30ms);
+  cluster.simulator.run_for(5s);
+  EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
+  const std::vector<NodeId> new_leader_ids = find_leaders();
+  cluster.simulator.run_for(8s);
+  EXPECT_EQ(find_leaders(), new_leader_ids);
+}
+
 // A moved group must not seem busier than those whose averages still include the idle time.
 TEST_P(SlowLeaderTest, TakeoverAfterAStepOfTheLoadCausesNoCascadeOfTransfers) {
   constexpr int kGroupCount = 2 * kVoterCount;
