@@ -73,7 +73,8 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster, tmp_path):
     assert describe_tree(cluster).items() >= expected_entries.items()
     wait_until(lambda: cluster.run_command("volume", "usage", "/", check=False).returncode == 0)
     (recount,) = cluster.get_report("fsck")["volumes"]
-    assert cluster.get_report("volume", "usage", "/") == recount | {"path": "/"}
+    usage = cluster.get_report("volume", "usage", "/")
+    assert usage == recount | {"path": "/", "preserved_bytes": 0}
 
 
 @pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:], indirect=True)
