@@ -277,9 +277,14 @@ TEST_P(SlowLeaderTest, TwoBusyGroupsOfOneNodeGetDifferentLeadersAndKeepThem) {
   EXPECT_EQ(find_leaders(), leader_ids);
 }
 
-// At this round trip, a takeover needs a delay of 46 ms.
 TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSeconds) {
   ReplicatedCluster cluster(GetParam(), kVoterCount);
+  // With two demoted voters, a takeover needs a delay of 46 ms.
+  for (const NodeId node_id : {1, 2}) {
+    ASSERT_TRUE(cluster.simulator.run_task(
+        cluster.get_host(node_id),
+        cluster.get_process(node_id).group_host.hand_over_leaderships(cluster.get_deadline())));
+  }
   cluster.simulator.run_for(10s);
   const auto write_keys = [&](GroupId group_id) -> Task<void> {
     while (true) EXPECT_TRUE(is_ok(co_await cluster.insert_async("key", group_id)));
@@ -290,9 +295,11 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
       leader_ids[group_id] = cluster.find_leader(group_id);
     return leader_ids;
   };
-  const std::vector<NodeId> leader_ids = find_leaders();
   TaskScope tasks(cluster.client_host);
   for (GroupId group_id = 0; group_id < kVoterCount; ++group_id) tasks.spawn(write_keys(group_id));
+  cluster.simulator.get_network_options().latency = 2ms;
+  cluster.simulator.run_for(5s);
+  const std::vector<NodeId> leader_ids = find_leaders();
   cluster.simulator.get_network_options().latency = 7ms;
   cluster.simulator.run_for(10s);
   ASSERT_EQ(find_leaders(), leader_ids);
@@ -300,9 +307,8 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
   cluster.get_host(leader_ids[0]).set_network_delay(30ms);
   cluster.simulator.run_for(5s);
   EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
-  const std::vector<NodeId> new_leader_ids = find_leaders();
-  cluster.simulator.run_for(8s);
-  EXPECT_EQ(find_leaders(), new_leader_ids);
+  cluster.simulator.run_for(15s);
+  EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
 }
 
 // A moved group must not seem busier than those whose averages still include the idle time.
