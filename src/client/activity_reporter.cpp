@@ -8,7 +8,7 @@ constexpr Duration kFlushTimeout = 50ms;
 }  // namespace
 
 ActivityReporter::ActivityReporter(RpcClient& rpc_client, ClusterView& cluster_view,
-                                   uint64_t client_id, std::string name)
+                                   const uint64_t& client_id, std::string name)
     : rpc_client_(rpc_client),
       cluster_view_(cluster_view),
       client_id_(client_id),

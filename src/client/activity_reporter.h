@@ -11,7 +11,7 @@ namespace quorumfs {
 // Sums a client's operations and reports them to a node. An idle client sends nothing.
 class ActivityReporter {
  public:
-  ActivityReporter(RpcClient& rpc_client, ClusterView& cluster_view, uint64_t client_id,
+  ActivityReporter(RpcClient& rpc_client, ClusterView& cluster_view, const uint64_t& client_id,
                    std::string name);
 
   void record_write(uint64_t byte_count, Duration latency);
@@ -28,7 +28,7 @@ class ActivityReporter {
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
-  uint64_t client_id_;
+  const uint64_t& client_id_;
   std::string name_;
   TimePoint interval_start_time_;
   proto::ClientActivity activity_;

@@ -27,6 +27,8 @@ class GroupClient;
 class LockManager;
 class MetadataSession;
 class SessionSet;
+class StateDecoder;
+class StateEncoder;
 class PublishedTreeCache;
 class WriterRegistry;
 struct FileExtent;
@@ -94,6 +96,14 @@ class Client {
   // The same, after ending all present and future claims. Call it before the process exits, so that
   // backfill has less work and deleted files do not wait for kClaimTimeout.
   Task<bool> shut_down(Deadline deadline);
+
+  // These three let the client of another process continue with this one's id, locks, claims and
+  // writer registrations. Only a quiescent client may encode its state. It must not run again once
+  // the other one runs, which must be new, and must have the cluster map.
+  bool is_quiescent() const;
+  void encode_state(StateEncoder& encoder) const;
+  // Claim the open files again before the client runs.
+  Result<void> decode_state(StateDecoder& decoder);
 
   // The timestamps and link count of a directory can be as old as its lease.
   // Errors: kNotFound, kNotDirectory, kNameTooLong.

@@ -1,6 +1,8 @@
 // Private to the implementation of Client.
 #pragma once
 
+#include <tuple>
+
 #include "client/activity_reporter.h"
 #include "client/client.h"
 #include "client/data/remote_segment_directory.h"
@@ -30,6 +32,10 @@ struct Client::Components {
   // An empty `name` lists the names.
   Task<Result<proto::GetExtendedAttributesResponse>> query_extended_attributes(
       FileHandle handle, const std::string& name);
+
+  auto get_state_fields() {
+    return std::tie(session, session_set, lock_manager, claim_reporter, writer_registry);
+  }
 
   Runtime& runtime;
   const ClientOptions options;

@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "common/ids.h"
@@ -55,6 +56,13 @@ struct FileAttributes {
   // the past for other types, and without ClientOptions::pins_directories, except in published
   // trees.
   TimePoint lease_expiry;
+
+  auto get_state_fields() {
+    return std::tie(handle, mode, uid, gid, link_count, device_number, size, allocated_bytes,
+                    version, atime_ns, mtime_ns, ctime_ns, parent_id, symlink_target, is_buffered,
+                    is_write_once, is_frozen, is_immutable, allows_unlinked_writes, volume_id,
+                    is_converting, lease_expiry);
+  }
 
   bool is_directory() const { return S_ISDIR(mode); }
   bool is_regular_file() const { return S_ISREG(mode); }

@@ -191,6 +191,17 @@ std::map<InodeId, LockHolders> LockManager::list_holders(uint32_t process_sessio
   return holders_by_inode;
 }
 
+bool LockManager::is_quiescent() const {
+  return scope_.get_task_count() == 0 && std::ranges::all_of(inodes_, [](const auto& entry) {
+           return entry.second->request_count == 0;
+         });
+}
+
+void LockManager::resume_renewals() {
+  for (const auto& [inode_id, locks] : inodes_)
+    locks->renewal = session_set_.keep_locks(get_inode_partition(inode_id));
+}
+
 void LockManager::record_confirmation(const RequiredLock& lock, uint64_t request_index) {
   const auto inode = inodes_.find(lock.inode_id);
   if (inode == inodes_.end()) return;

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "client/client_options.h"
@@ -56,6 +57,11 @@ class LockManager {
                                   Deadline deadline);
   std::map<InodeId, LockHolders> list_holders(uint32_t process_session_id) const;
 
+  // See Client::encode_state().
+  bool is_quiescent() const;
+  void resume_renewals();
+  auto get_state_fields() { return std::tie(inodes_, grant_event_count_); }
+
  private:
   // FileLock::owner and FileLock::is_flock.
   using OwnerKey = std::pair<uint64_t, bool>;
@@ -72,6 +78,11 @@ class LockManager {
     // Where the owner's present locks are exclusive.
     RangeSet exclusive_ranges;
 
+    auto get_state_fields() {
+      return std::tie(process_id, process_session_id, request_time, request_index, response_index,
+                      exclusive_ranges);
+    }
+
     bool is_exclusive_in_session(uint32_t session_id) const {
       return process_session_id == session_id && !exclusive_ranges.empty();
     }
@@ -84,6 +95,8 @@ class LockManager {
     bool operator==(const RequiredLock&) const = default;
   };
   struct InodeLocks {
+    auto get_state_fields() { return std::tie(granted_ranges, grants, requested_ranges); }
+
     // From SessionSet::keep_locks().
     std::shared_ptr<void> renewal;
     // What the callers were told that they hold.

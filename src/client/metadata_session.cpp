@@ -60,6 +60,11 @@ NodeId MetadataSession::find_connected_leader(PartitionId partition_id,
   return leader && rpc_client.is_connected(*leader, Lane::kLatency) ? leader->node_id : 0;
 }
 
+bool MetadataSession::is_quiescent() const {
+  return std::ranges::all_of(
+      partitions_, [](const auto& entry) { return entry.second.unresolved_sequences.empty(); });
+}
+
 bool MetadataSession::is_settled(PartitionId partition_id) const {
   const auto found = partitions_.find(partition_id);
   return found == partitions_.end() || found->second.unsettled_epochs.empty();

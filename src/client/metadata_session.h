@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <tuple>
 
 #include "client/transient_error.h"
 #include "io/runtime/task_scope.h"
@@ -71,7 +72,11 @@ class MetadataSession {
     return group_client_.subscribe_to_leader_changes(std::move(handler));
   }
 
-  uint64_t get_client_id() const { return client_id_; }
+  // The value changes only in Client::decode_state().
+  const uint64_t& get_client_id() const { return client_id_; }
+  // Returns whether every mutation has a known outcome.
+  bool is_quiescent() const;
+  auto get_state_fields() { return std::tie(client_id_, next_sequence_); }
 
  private:
   // The result of the abort that settled a sequence.
@@ -102,7 +107,7 @@ class MetadataSession {
   GroupClient& group_client_;
   ClusterView& cluster_view_;
   const bool waits_for_settlement_;
-  const uint64_t client_id_;
+  uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   std::map<PartitionId, PartitionState> partitions_;
   TaskScope scope_;

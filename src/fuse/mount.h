@@ -9,6 +9,7 @@
 
 namespace quorumfs {
 
+class Predecessor;
 struct MountContext;
 
 // Serves a FUSE mount from `client`, which runs on `loop`. Both must outlive it. Requests wait
@@ -21,14 +22,19 @@ class Mount {
 
   // Mounts at the absolute path `mount_point`. Errors: kNotSupported if FUSE is unavailable.
   Result<void> start(const std::string& mount_point);
+  // Continues the mount of another process instead. The client must be new, and have the cluster
+  // map. The loop must not run after an error.
+  Result<void> take_over(const std::string& mount_point, Predecessor& predecessor);
   void request_stop() { stop_requested_.set(); }
   // Returns after request_stop() or an unmount, once the requests in progress and the buffered
-  // writes have finished or a few seconds have passed.
-  Task<void> run_until_stopped();
+  // writes have finished or a few seconds have passed. If another process gets the connection, it
+  // calls `exit_process` instead, which must end the process without destroying this object.
+  Task<void> run_until_stopped(std::function<void()> exit_process);
 
  private:
   Task<bool> finish_work();
 
+  EventLoop& loop_;
   std::unique_ptr<MountContext> context_;
   Event stop_requested_;
 };

@@ -31,7 +31,7 @@ Deadline MountOptions::get_retry_deadline(TimePoint start_time) const {
 }
 
 Result<MountOptions> parse_mount_options(std::string_view text) {
-  MountOptions options;
+  MountOptions options{.text = std::string(text)};
   const std::vector<std::string> items = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
   for (const std::string& item : items) {
     if (item == "writeback") {

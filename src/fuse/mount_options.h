@@ -34,6 +34,8 @@ struct MountOptions {
   bool is_polling_enabled = true;
   // Options that libfuse and the kernel interpret, such as ro.
   std::vector<std::string> kernel_options;
+  // The list that was parsed.
+  std::string text;
 };
 
 // Parses a comma-separated list. Errors: kInvalidArgument, naming the option.

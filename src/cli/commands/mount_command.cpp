@@ -15,6 +15,7 @@
 #include "config/text_file.h"
 #include "fuse/mount.h"
 #include "fuse/mount_point/mount_point.h"
+#include "fuse/takeover/predecessor.h"
 #include "node/metrics_endpoint.h"
 
 namespace quorumfs {
@@ -48,19 +49,35 @@ Result<int> fork_daemon() {
 }
 
 // The protocol of sd_notify(3).
-Result<void> notify_service_manager() {
+Result<void> notify_service_manager(std::string_view message) {
   const char* path = std::getenv("NOTIFY_SOCKET");
   if (path == nullptr) return {};
   sockaddr_un address{.sun_family = AF_UNIX};
   const size_t length = std::string_view(path).copy(address.sun_path, sizeof address.sun_path);
   if (path[0] == '@') address.sun_path[0] = '\0';
   const Descriptor sender(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  constexpr std::string_view kMessage = "READY=1";
-  if (sendto(sender.get_number(), kMessage.data(), kMessage.size(), 0,
+  if (sendto(sender.get_number(), message.data(), message.size(), 0,
              reinterpret_cast<sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length) < 0) {
     return make_system_error(errno, fmt::format("send to NOTIFY_SOCKET={}", path));
   }
   return {};
+}
+
+void log_failure(const Result<void>& result) {
+  if (!result) QFS_LOG_WARNING("{}", result.error().message);
+}
+
+// The predecessor holds the port until it exits.
+Task<void> take_over_metrics_address(Runtime& runtime, std::string address,
+                                     std::shared_ptr<void>& endpoint) {
+  constexpr Duration kRetryDelay = 100ms;
+  const Deadline deadline = runtime.get_time() + kConnectionWarningInterval;
+  Result<std::shared_ptr<void>> result;
+  do {
+    co_await runtime.sleep_for(kRetryDelay);
+    result = start_metrics_endpoint(runtime.get_metrics(), address);
+  } while (!result && runtime.get_time() < deadline);
+  log_failure(result.map([&](const std::shared_ptr<void>& started) { endpoint = started; }));
 }
 
 std::string format_process_id() { return fmt::format("{}\n", getpid()); }
@@ -75,6 +92,8 @@ class MountCommand final : public Command {
            "Comma-separated: hard, writeback, attribute_timeout_ms=N, nopoll, ro, allow_other, ...")
         ->allow_extra_args(false);
     app.add_flag("-f,--foreground", is_foreground_, "Run until unmounted, instead of returning");
+    app.add_flag("--takeover", is_takeover_,
+                 "Replace the process of the live mount at MOUNTPOINT, while its files stay open");
     app.add_option("--pid-file", pid_path_, "Holds the mount's process id while it runs");
     app.add_option("--log-file", log_path_, "Append the log to this file, instead of to syslog");
     app.add_option("--metrics-address", metrics_address_,
@@ -103,41 +122,93 @@ class MountCommand final : public Command {
     }
     // After the fork, because the client's default name has the process id.
     QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));
-    config.options.pins_directories = true;
-    config.options.waits_for_settlement = options.is_hard;
-    options.connection_timeout = config.options.operation_timeout;
-    QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));
+    if (!is_takeover_) QFS_RETURN_IF_ERROR(prepare_mount_point(mount_point_));
     QFS_RETURN_IF_ERROR(check_fuse_available());
     QFS_RETURN_IF_ERROR(resolve_paths());
+    if (is_takeover_ || !list_takeover_sockets(mount_point_).empty()) {
+      Result<void> result = run_mount(config, options, /*has_predecessor=*/true);
+      if (result || is_takeover_) return result;
+      fmt::print(stderr, "quorumfs: warning: the bind mounts of the previous mount are lost: {}\n",
+                 result.error().message);
+    }
+    return run_mount(config, options, /*has_predecessor=*/false);
+  }
 
+  // The mount's own client starts later, because a leader sends its notifications to the newest
+  // connection of a client, which must not be one of the predecessor.
+  Result<proto::ClusterMap> fetch_cluster_map(EventLoop& loop, Network& network,
+                                              const ClientConfig& config) const {
+    Client client(loop, network, config.seeds, config.options);
+    QFS_RETURN_IF_ERROR(
+        loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
+    return *client.get_cluster_view().get_map();
+  }
+
+  Result<void> run_mount(ClientConfig config, MountOptions options, bool has_predecessor) {
     EventLoop loop;
     QFS_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                          create_configured_network(loop, config));
-    QFS_ASSIGN_OR_RETURN(const std::shared_ptr<void> metrics_endpoint,
-                         start_metrics_endpoint(loop.get_metrics(),
-                                                metrics_address_.value_or(config.metrics_address)));
+    const std::string metrics_address = metrics_address_.value_or(config.metrics_address);
+    std::shared_ptr<void> metrics_endpoint;
+    std::optional<Predecessor> predecessor;
+    proto::ClusterMap map;
+    if (has_predecessor) {
+      QFS_RETURN_IF_ERROR(check_output_paths());
+      QFS_ASSIGN_OR_RETURN(map, fetch_cluster_map(loop, *network, config));
+      QFS_ASSIGN_OR_RETURN(Predecessor offer,
+                           Predecessor::request_mount(mount_point_, map.cluster_id()));
+      if (is_takeover_ && option_lists_.empty()) options = offer.get_options();
+      QFS_RETURN_IF_ERROR(predecessor.emplace(std::move(offer)).check_options(options));
+    } else {
+      QFS_ASSIGN_OR_RETURN(metrics_endpoint,
+                           start_metrics_endpoint(loop.get_metrics(), metrics_address));
+    }
+    config.options.pins_directories = true;
+    config.options.waits_for_settlement = options.is_hard;
+    options.connection_timeout = config.options.operation_timeout;
     Client client(loop, *network, config.seeds, config.options);
 
-    const absl::Cleanup remove_pid_file = [this] {
-      // A later mount may have replaced the file.
-      if (has_pid_file_ && read_text_file(pid_path_) == format_process_id()) {
-        unlink(pid_path_.c_str());
-      }
-    };
+    const absl::Cleanup clean_up = [this] { remove_pid_file(); };
     Mount mount(loop, client, std::move(options));
     loop.handle_termination_signals([&mount] { mount.request_stop(); });
-    QFS_RETURN_IF_ERROR(mount.start(mount_point_));
-    QFS_RETURN_IF_ERROR(detach_from_caller());
-    if (const Result<void> result = notify_service_manager(); !result) {
-      QFS_LOG_WARNING("{}", result.error().message);
-    }
-    set_log_level(LogLevel::kInfo);
-    QFS_LOG_INFO("mounted {}", mount_point_);
     TaskScope scope(loop);
+    if (predecessor) {
+      client.get_cluster_view().update_map(std::move(map));
+      QFS_RETURN_IF_ERROR(mount.take_over(mount_point_, *predecessor));
+      // From here on, an exit would fail the running jobs.
+      log_failure(detach_from_caller());
+      scope.spawn(take_over_metrics_address(loop, metrics_address, metrics_endpoint));
+    } else {
+      QFS_RETURN_IF_ERROR(mount.start(mount_point_));
+      QFS_RETURN_IF_ERROR(detach_from_caller());
+    }
+    log_failure(notify_service_manager(is_takeover_ ? fmt::format("MAINPID={}\nREADY=1", getpid())
+                                                    : "READY=1"));
+    predecessor.reset();
+    set_log_level(LogLevel::kInfo);
+    QFS_LOG_INFO("{} {}", has_predecessor ? "took over" : "mounted", mount_point_);
     scope.spawn(report_connection(client));
-    loop.run_task(mount.run_until_stopped());
+    loop.run_task(mount.run_until_stopped([this] {
+      remove_pid_file();
+      flush_log();
+      _exit(EXIT_SUCCESS);
+    }));
     QFS_LOG_INFO("unmounting {}", mount_point_);
     return {};
+  }
+
+  void remove_pid_file() const {
+    // A later mount may have replaced the file.
+    if (has_pid_file_ && read_text_file(pid_path_) == format_process_id())
+      unlink(pid_path_.c_str());
+  }
+
+  Result<void> check_output_paths() const {
+    if (!log_path_.empty())
+      QFS_RETURN_IF_ERROR(Descriptor::open_path(log_path_, O_RDWR | O_CREAT, 0644));
+    const std::string directory = std::filesystem::path(pid_path_).parent_path();
+    if (pid_path_.empty() || access(directory.c_str(), W_OK) == 0) return {};
+    return make_system_error(errno, "write to " + directory);
   }
 
   // The process leaves its working directory, and its loop must never access its own mount.
@@ -181,6 +252,8 @@ class MountCommand final : public Command {
   // Ends the parent process, and logs the cause for as long as the cluster does not answer.
   Task<void> report_connection(Client& client) {
     Runtime& runtime = client.get_runtime();
+    // The mount first starts to listen for successors.
+    co_await runtime.yield();
     Result<void> result =
         co_await client.connect(runtime.get_time() + from_seconds(connect_timeout_seconds_));
     const auto format_warning = [&] {
@@ -214,6 +287,7 @@ class MountCommand final : public Command {
   std::string mount_point_;
   std::vector<std::string> option_lists_;
   bool is_foreground_ = false;
+  bool is_takeover_ = false;
   std::string pid_path_;
   std::string log_path_;
   std::optional<std::string> metrics_address_;

@@ -11,6 +11,7 @@ void WriterRegistry::add_writer(FileHandle handle, Registration registration) {
   if (!file) {
     file = std::make_shared<File>();
     file->is_registered = registration == Registration::kConfirmed;
+    file->renewal_time = runtime_.get_time() + kWriterRenewalInterval;
     scope_.spawn(maintain_registration(handle, file));
   }
   file->may_be_registered |= registration != Registration::kNone;
@@ -90,6 +91,10 @@ Task<Result<FileAttributes>> WriterRegistry::freeze_idle_file(FileHandle handle)
   return send_action(handle, proto::WRITER_ACTION_FREEZE);
 }
 
+void WriterRegistry::resume_renewals() {
+  for (const auto& [handle, file] : files_) scope_.spawn(maintain_registration(handle, file));
+}
+
 Task<Result<FileAttributes>> WriterRegistry::send_action(FileHandle handle,
                                                          proto::WriterAction action) {
   proto::MutationRequest request;
@@ -106,7 +111,7 @@ Task<Result<FileAttributes>> WriterRegistry::send_action(FileHandle handle,
 Task<void> WriterRegistry::maintain_registration(FileHandle handle, std::shared_ptr<File> file) {
   const auto is_closed = [&] { return file->writer_count == 0 || file->pending_release; };
   while (file->writer_count > 0 || file->pending_release) {
-    co_await file->changed.wait_until(is_closed, runtime_.get_time() + kWriterRenewalInterval);
+    co_await file->changed.wait_until(is_closed, file->renewal_time);
     if (const std::optional<proto::WriterAction> action = file->pending_release) {
       const Deadline deadline = runtime_.get_time() + kWriterTimeout;
       const auto send_release = [&, action = *action] { return send_action(handle, action); };
@@ -123,6 +128,7 @@ Task<void> WriterRegistry::maintain_registration(FileHandle handle, std::shared_
       if (renewed ? !renewed->needs_writer_registration() : !is_transient_failure(renewed))
         file->is_registered = false;
     }
+    file->renewal_time = runtime_.get_time() + kWriterRenewalInterval;
   }
   files_.erase(handle);
 }

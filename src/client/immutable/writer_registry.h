@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <tuple>
 
 #include "client/file_types.h"
 #include "client/metadata_session.h"
@@ -42,12 +43,23 @@ class WriterRegistry {
   // Freezes a write-once file unless it is empty or has a writer.
   Task<Result<FileAttributes>> freeze_idle_file(FileHandle handle);
 
+  // See Client::encode_state().
+  bool is_quiescent() const { return pending_release_count_ == 0; }
+  void resume_renewals();
+  auto get_state_fields() { return std::tie(files_); }
+
  private:
   struct File {
+    auto get_state_fields() {
+      return std::tie(writer_count, has_failed_write, may_be_registered, is_registered,
+                      renewal_time);
+    }
+
     uint32_t writer_count = 0;
     bool has_failed_write = false;
     bool may_be_registered = false;
     bool is_registered = false;
+    TimePoint renewal_time;
     std::optional<proto::WriterAction> pending_release;
     WaitQueue changed;
   };

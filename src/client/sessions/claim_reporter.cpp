@@ -13,11 +13,11 @@ constexpr Duration kRetryDelay = 100ms;
 FileClaim ClaimReporter::claim_file(FileHandle handle) {
   const auto [partition, is_new] = partitions_.try_emplace(get_inode_partition(handle.inode_id));
   if (is_new) scope_.spawn(report_claims(partition->first));
-  OpenFile& file = partition->second[handle];
+  OpenFile& file = partition->second.files[handle];
   FileClaim claim = file.claim.lock();
   if (!claim) {
     file.claim = claim = std::make_shared<FileHandle>(handle);
-    file.open_time = runtime_.get_time();
+    if (!std::exchange(file.is_inherited, false)) file.open_time = runtime_.get_time();
   }
   return claim;
 }
@@ -25,6 +25,18 @@ FileClaim ClaimReporter::claim_file(FileHandle handle) {
 Task<bool> ClaimReporter::release_claims(Deadline deadline) {
   claims_released_.set();
   return scope_.join(deadline);
+}
+
+bool ClaimReporter::is_quiescent() const {
+  return std::ranges::none_of(partitions_,
+                              [](const auto& entry) { return entry.second.is_updating; });
+}
+
+void ClaimReporter::resume_reports() {
+  for (auto& [partition_id, partition] : partitions_) {
+    for (auto& [handle, file] : partition.files) file.is_inherited = true;
+    scope_.spawn(report_claims(partition_id));
+  }
 }
 
 void ClaimReporter::collect_changes(OpenFiles& files, proto::UpdateClaimsRequest& request) const {
@@ -56,11 +68,15 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
 }
 
 Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
-  OpenFiles& files = partitions_.at(partition_id);
+  Partition& partition = partitions_.at(partition_id);
+  OpenFiles& files = partition.files;
   proto::UpdateClaimsRequest request;
+  request.set_holder_id(partition.holder_id);
+  request.set_sequence(partition.sequence);
   uint64_t registration_id = 0;
   while (true) {
     const TimePoint now = runtime_.get_time();
+    partition.is_updating = true;
     collect_changes(files, request);
     if (!request.changes().empty()) {
       if (request.sequence() == 0) {
@@ -82,6 +98,9 @@ Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
     }
     if (files.empty()) break;
     if (std::cmp_equal(request.changes_size(), kMaxPageLength)) continue;
+    partition.holder_id = request.holder_id();
+    partition.sequence = request.sequence();
+    partition.is_updating = false;
     // The tasks of all partitions wake at the same time.
     co_await claims_released_.wait(now + kClaimInterval - now.time_since_epoch() % kClaimInterval);
   }

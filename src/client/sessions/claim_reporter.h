@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <map>
+#include <tuple>
 
 #include "client/file_types.h"
 #include "client/sessions/session_set.h"
@@ -20,13 +21,31 @@ class ClaimReporter {
   FileClaim claim_file(FileHandle handle);
   Task<bool> release_claims(Deadline deadline);
 
+  // See Client::encode_state().
+  bool is_quiescent() const;
+  void resume_reports();
+  auto get_state_fields() { return std::tie(partitions_); }
+
  private:
   struct OpenFile {
+    auto get_state_fields() { return std::tie(open_time, is_reported); }
+
     FileClaim::weak_type claim;
     TimePoint open_time;
     bool is_reported = false;
+    // The next claim continues that of an earlier process.
+    bool is_inherited = false;
   };
   using OpenFiles = absl::btree_map<FileHandle, OpenFile>;
+  struct Partition {
+    auto get_state_fields() { return std::tie(files, holder_id, sequence); }
+
+    OpenFiles files;
+    // Those of the last UpdateClaimsRequest, unless `is_updating`.
+    uint64_t holder_id = 0;
+    uint64_t sequence = 0;
+    bool is_updating = false;
+  };
 
   // Sets the changes of `request`, and counts them as reported.
   void collect_changes(OpenFiles& files, proto::UpdateClaimsRequest& request) const;
@@ -38,7 +57,7 @@ class ClaimReporter {
   MetadataSession& session_;
   SessionSet& session_set_;
   // Each entry has one task of report_claims().
-  std::map<PartitionId, OpenFiles> partitions_;
+  std::map<PartitionId, Partition> partitions_;
   Event claims_released_;
   TaskScope scope_;
 };

@@ -30,8 +30,7 @@ FileWatcher::FileWatcher(Client& client)
   sessions_.set_watch_handler(this);
 }
 
-Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer,
-                                           bool reads_ahead) {
+void FileWatcher::add_watch(FileHandle handle, std::weak_ptr<Observer> observer, bool reads_ahead) {
   const PartitionId partition_id = get_inode_partition(handle.inode_id);
   PartitionState& partition = partitions_[partition_id];
   const auto [position, is_new] = partition.watches.try_emplace(handle);
@@ -42,6 +41,13 @@ Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Obse
     sessions_.start_update(partition_id);
   }
   watch.observer = std::move(observer);
+}
+
+Task<Result<void>> FileWatcher::watch_file(FileHandle handle, std::weak_ptr<Observer> observer,
+                                           bool reads_ahead) {
+  add_watch(handle, std::move(observer), reads_ahead);
+  const PartitionId partition_id = get_inode_partition(handle.inode_id);
+  const Watch& watch = partitions_.at(partition_id).watches.at(handle);
   const std::shared_ptr<Event> recorded = watch.recorded;
   const std::shared_ptr<Event> registered = watch.registered;
   if (co_await registered->wait(runtime_.get_time() + kRegistrationTimeout)) co_return {};

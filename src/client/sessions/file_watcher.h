@@ -32,6 +32,8 @@ class FileWatcher final : private SessionSet::WatchHandler {
   // Errors: the transient ones of a query; kUnavailable if the partition does not record the watch.
   Task<Result<void>> watch_file(FileHandle handle, std::weak_ptr<Observer> observer,
                                 bool reads_ahead = false);
+  // The same without waiting.
+  void add_watch(FileHandle handle, std::weak_ptr<Observer> observer, bool reads_ahead = false);
   // Asks the leader for the state of a file that is watched. Errors: those of a query, after 2 s.
   Task<Result<proto::WatchedFileState>> fetch_file_state(FileHandle handle);
 

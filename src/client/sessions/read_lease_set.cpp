@@ -24,7 +24,7 @@ Duration get_usable_duration(Duration duration) {
 }  // namespace
 
 ReadLeaseSet::ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set,
-                           const ClusterView& cluster_view, uint64_t client_id,
+                           const ClusterView& cluster_view, const uint64_t& client_id,
                            bool pins_directories, InvalidationHandler invalidate)
     : runtime_(rpc_client.get_runtime()),
       session_set_(session_set),

@@ -36,7 +36,7 @@ class ReadLeaseSet {
   };
 
   ReadLeaseSet(RpcClient& rpc_client, SessionSet& session_set, const ClusterView& cluster_view,
-               uint64_t client_id, bool pins_directories, InvalidationHandler invalidate);
+               const uint64_t& client_id, bool pins_directories, InvalidationHandler invalidate);
   ~ReadLeaseSet() { session_set_.set_recall_handler(nullptr); }
 
   Ticket prepare_request(PartitionId partition_id, proto::ReadLeaseRequest& request);
@@ -75,7 +75,7 @@ class ReadLeaseSet {
 
   Runtime& runtime_;
   SessionSet& session_set_;
-  const uint64_t client_id_;
+  const uint64_t& client_id_;
   const bool pins_directories_;
   InvalidationHandler invalidate_;
   ReferenceClock reference_clock_;

@@ -106,6 +106,12 @@ Task<bool> SessionSet::shut_down(Deadline deadline) {
       [this, has_update] { return std::ranges::none_of(sessions_, has_update); }, deadline);
 }
 
+void SessionSet::resume_sessions() {
+  for (const auto& [partition_id, session] : sessions_) {
+    if (session.needs_renewals()) request_update(partition_id);
+  }
+}
+
 void SessionSet::handle_notification(const proto::SessionStatus& status) {
   const PartitionId partition_id = status.leases().partition_id();
   const Session& session = sessions_[partition_id];

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <tuple>
 
 #include "client/metadata_session.h"
 #include "proto/client_session.pb.h"
@@ -59,6 +60,10 @@ class SessionSet {
   // Ends all watches, and sends the last updates. Returns false if `deadline` passed first.
   Task<bool> shut_down(Deadline deadline);
 
+  // See Client::encode_state().
+  void resume_sessions();
+  auto get_state_fields() { return std::tie(sessions_); }
+
  private:
   struct Session {
     // These three are from the last response to an update.
@@ -81,6 +86,8 @@ class SessionSet {
     bool is_relayed = false;
     bool is_polling = false;
     WaitQueue has_work;
+
+    auto get_state_fields() { return std::tie(update_count, claim_holder_id, last_watch_time); }
 
     // Returns whether the session must move to the next leader without a delay.
     bool monitors_leader() const { return last_watch_time || !lock_reference.expired(); }

@@ -13,6 +13,7 @@ inline constexpr std::string_view kSnapshotDirectoryName = ".snapshots";
 struct SnapshotNode {
   // `inode` then has the volume and the id of the live directory.
   bool is_snapshot_list() const { return inode.snapshot.snapshot_id == 0; }
+  auto get_state_fields() { return std::tie(inode, attributes); }
 
   SnapshotInode inode;
   FileAttributes attributes;

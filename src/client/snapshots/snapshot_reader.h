@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <tuple>
 
 #include "client/client.h"
 #include "common/range_set.h"
@@ -15,6 +16,9 @@ struct SnapshotInode {
     return {snapshot, entry.inode_id, entry.is_volume_root};
   }
   auto operator<=>(const SnapshotInode&) const = default;
+  auto get_state_fields() {
+    return std::tie(snapshot.volume_id, snapshot.snapshot_id, inode_id, is_nested_volume);
+  }
 
   SnapshotKey snapshot;
   InodeId inode_id = 0;

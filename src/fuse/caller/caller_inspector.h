@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "common/ids.h"
@@ -34,6 +35,9 @@ struct SystemCall {
   // posix_fadvise(2).
   bool is_caching_without_mapping(InodeId inode_id) const;
   bool operator==(const SystemCall&) const = default;
+  auto get_state_fields() {
+    return std::tie(thread_id, number, arguments, is_32_bit, is_inspectable);
+  }
 
   pid_t thread_id = 0;
   long number = kUnknown;
@@ -82,6 +86,7 @@ class CallerInspector {
   // Returns whether one of `writes` is still in progress, on the mount and inode that `call`
   // writes.
   Task<bool> has_unfinished_write(SystemCall call, std::vector<BlockedWrite> writes);
+  bool is_accessing_memory() { return !memory_readers_.is_idle(); }
 
  private:
   // These two return nullopt if an execve(2) of the inspected thread blocks the read.

@@ -2,6 +2,8 @@
 // what the requests leave out. Without a match, a request stands for itself.
 #pragma once
 
+#include <tuple>
+
 #include "common/buffer.h"
 #include "fuse/caller/caller_inspector.h"
 
@@ -64,6 +66,7 @@ class LastRead {
  public:
   // Returns whether the request repeats one of them.
   bool record_request(uint64_t offset, uint64_t length);
+  auto get_state_fields() { return std::tie(first_offset_, last_offset_, next_offset_); }
 
  private:
   uint64_t first_offset_ = UINT64_MAX;

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <tuple>
 #include <utility>
 
 namespace quorumfs {
@@ -25,6 +26,7 @@ class TruncationFilter {
   bool take_capability_removal(pid_t thread_id) {
     return std::exchange(remover_id_, {}) == thread_id;
   }
+  auto get_state_fields() { return std::tie(remover_id_); }
 
  private:
   std::optional<pid_t> remover_id_;

@@ -177,4 +177,9 @@ Task<void> FrozenFiles::expire_writer(pid_t thread_id, FileHandle handle) {
   if (found != held_writers_.end() && found->second == handle) release_writer(thread_id);
 }
 
+void FrozenFiles::resume_timeouts() {
+  for (const auto& [thread_id, handle] : held_writers_)
+    scope_.spawn(expire_writer(thread_id, handle));
+}
+
 }  // namespace quorumfs

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <tuple>
 
 #include "fuse/caller/caller_inspector.h"
 #include "fuse/nodes/node_selector.h"
@@ -43,9 +44,15 @@ class FrozenFiles {
   Task<Result<FileHandle>> recreate_file(pid_t thread_id, FileHandle handle);
   void end_repetition(pid_t thread_id);
 
+  // Call it after the state is decoded.
+  void resume_timeouts();
+  auto get_state_fields() { return std::tie(rollback_epoch_, repetitions_, held_writers_); }
+
  private:
   // A call that has got ESTALE.
   struct Repetition {
+    auto get_state_fields() { return std::tie(time, inode_id, truncating_call); }
+
     TimePoint time;
     InodeId inode_id = 0;
     // Absent for an open with O_RDWR.

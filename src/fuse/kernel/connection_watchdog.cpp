@@ -65,4 +65,10 @@ ConnectionWatchdog::~ConnectionWatchdog() {
   waitpid(process_id_, nullptr, 0);
 }
 
+void ConnectionWatchdog::disarm_process() {
+  if (process_id_ < 0) return;
+  kill(process_id_, SIGKILL);
+  waitpid(std::exchange(process_id_, -1), nullptr, 0);
+}
+
 }  // namespace quorumfs

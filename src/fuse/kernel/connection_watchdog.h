@@ -16,6 +16,9 @@ class ConnectionWatchdog {
   ConnectionWatchdog(const ConnectionWatchdog&) = delete;
   ~ConnectionWatchdog();
 
+  // Ends the process without an abort.
+  void disarm_process();
+
  private:
   pid_t process_id_ = -1;
 };

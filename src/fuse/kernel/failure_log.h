@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <tuple>
+
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/token_bucket.h"
@@ -11,6 +13,8 @@ namespace quorumfs {
 
 // The file of a request, and the program for which it is made.
 struct RequestOrigin {
+  auto get_state_fields() { return std::tie(inode_id, uid, thread_id); }
+
   InodeId inode_id = 0;
   uid_t uid = 0;
   pid_t thread_id = 0;

@@ -112,6 +112,8 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
   } else if (opcode_ == FUSE_GETXATTR) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1) +
             sizeof(fuse_getxattr_in);
+  } else if (opcode_ == FUSE_SETLKW) {
+    lock_message_ = context_.session.get_request_bytes();
   }
   link_.request = this;
   context_.pending_requests.push_back(link_);

@@ -66,6 +66,10 @@ class KernelRequest final : private WorkItem {
   }
   // Set by any signal to the caller.
   Event& get_interrupt_event() { return interrupted_; }
+  void set_waiting_for_lock(bool is_waiting) { is_waiting_for_lock_ = is_waiting; }
+  // Returns whether another process can handle get_lock_message() in place of this handler.
+  bool is_transferable() const { return is_waiting_for_lock_ && !interrupted_.is_set(); }
+  const std::string& get_lock_message() const { return lock_message_; }
 
   // The reply of an operation that returns nothing.
   Result<void> reply_success() const;
@@ -109,6 +113,9 @@ class KernelRequest final : private WorkItem {
   std::optional<RequestOrigin> write_origin_;
   uint64_t end_offset_ = 0;
   bool is_repeated_ = false;
+  // The bytes of a FUSE_SETLKW.
+  std::string lock_message_;
+  bool is_waiting_for_lock_ = false;
   Link link_;
   Event interrupted_;
   TaskScope scope_;

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 
@@ -39,6 +40,15 @@ constexpr uint32_t kHasSyncfsFlag = 1U << (44 - 32);
 // The limit of kernels before 6.13, and the default of later ones.
 constexpr size_t kDefaultMaxPageCount = 256;
 
+std::vector<std::string> list_kernel_options(const MountOptions& options) {
+  std::vector<std::string> kernel_options{"fsname=quorumfs", "subtype=quorumfs",
+                                          "default_permissions"};
+  if (geteuid() == 0) kernel_options.emplace_back("allow_other");
+  kernel_options.insert(kernel_options.end(), options.kernel_options.begin(),
+                        options.kernel_options.end());
+  return kernel_options;
+}
+
 }  // namespace
 
 size_t KernelSession::read_max_page_count() {
@@ -55,21 +65,16 @@ KernelSession::~KernelSession() {
   watchdog_.reset();
   fuse_session_destroy(session_);
   // fuse_session_unmount() would detach whichever mount is at the path.
-  if (!is_attached && !covers_dead_mount_) return;
+  if (identity_.path.empty() || (!is_attached && !covers_dead_mount_)) return;
   if (const Result<void> result = detach_dead_mounts(identity_.path); !result) {
     QFS_LOG_ERROR("{}", result.error().message);
   }
 }
 
-Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
-                                  size_t max_page_count, const fuse_lowlevel_ops& operations,
-                                  std::function<void()> unmount_handler) {
-  std::vector<std::string> kernel_options{"fsname=quorumfs", "subtype=quorumfs",
-                                          "default_permissions"};
-  if (geteuid() == 0) kernel_options.emplace_back("allow_other");
-  kernel_options.insert(kernel_options.end(), options.kernel_options.begin(),
-                        options.kernel_options.end());
-  const std::string option_list = absl::StrJoin(kernel_options, ",");
+Result<void> KernelSession::create_session(const MountOptions& options,
+                                           const fuse_lowlevel_ops& operations,
+                                           std::function<void()> unmount_handler) {
+  const std::string option_list = absl::StrJoin(list_kernel_options(options), ",");
   std::array<const char*, 3> arguments{"quorumfs", "-o", option_list.c_str()};
   fuse_args parsed_arguments =
       FUSE_ARGS_INIT(arguments.size(), const_cast<char**>(arguments.data()));
@@ -81,37 +86,69 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   if (session_ == nullptr) {
     return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", option_list);
   }
-  const auto mount_at_path = [&](const std::string& path) -> Result<void> {
-    // Only fuse_session_unmount() frees libfuse's copy of the path.
-    const absl::LeakCheckDisabler disabler;
-    if (fuse_session_mount(session_, path.c_str()) == 0) return {};
-    return make_error(ErrorCode::kNotSupported,
-                      "FUSE is unavailable: the kernel or fusermount3 refused to mount {}",
-                      mount_point);
-  };
-  covers_dead_mount_ = is_dead_mount(mount_point);
-  if (covers_dead_mount_) {
-    // libfuse refuses a mount point that it cannot stat, but takes ownership of /dev/fd/N.
-    QFS_ASSIGN_OR_RETURN(const Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
-    QFS_ASSIGN_OR_RETURN(const Descriptor tree, create_detached_mount(device, kernel_options));
-    QFS_RETURN_IF_ERROR(
-        mount_at_path(fmt::format("/dev/fd/{}", fcntl(device.get_number(), F_DUPFD_CLOEXEC, 0))));
-    QFS_RETURN_IF_ERROR(replace_dead_mount(mount_point, tree));
-  } else {
-    QFS_RETURN_IF_ERROR(mount_at_path(mount_point));
-  }
-  QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
-  watchdog_.emplace(identity_.device_number);
-
-  const int descriptor = fuse_session_fd(session_);
-  const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
-  QFS_CHECK(fuse_session_custom_io(session_, &custom_io, descriptor) == 0);
-  QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
-  reply_writer_.emplace(loop_, descriptor);
   uses_readdirplus_ = options.attribute_timeout > 0s;
   unmount_handler_ = std::move(unmount_handler);
-  max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   receive_buffer_ = Buffer::allocate(max_write_bytes_ + kRequestHeaderBytes);
+  return {};
+}
+
+Result<void> KernelSession::open_connection(const std::string& path) {
+  // Only fuse_session_unmount() frees libfuse's copy of the path.
+  const absl::LeakCheckDisabler disabler;
+  if (fuse_session_mount(session_, path.c_str()) != 0) {
+    return make_error(ErrorCode::kNotSupported,
+                      "FUSE is unavailable: the kernel or fusermount3 refused to mount {}", path);
+  }
+  const fuse_custom_io custom_io{.writev = write_reply, .read = read_request};
+  QFS_CHECK(fuse_session_custom_io(session_, &custom_io, get_device_descriptor()) == 0);
+  return {};
+}
+
+// libfuse takes ownership of /dev/fd/N.
+Result<void> KernelSession::open_connection(const Descriptor& device) {
+  return open_connection(fmt::format("/dev/fd/{}", fcntl(device.get_number(), F_DUPFD_CLOEXEC, 0)));
+}
+
+Result<void> KernelSession::mount(const std::string& mount_point, const MountOptions& options,
+                                  size_t max_page_count, const fuse_lowlevel_ops& operations,
+                                  std::function<void()> unmount_handler) {
+  max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
+  QFS_RETURN_IF_ERROR(create_session(options, operations, std::move(unmount_handler)));
+  covers_dead_mount_ = is_dead_mount(mount_point);
+  if (covers_dead_mount_) {
+    // libfuse refuses a mount point that it cannot stat.
+    QFS_ASSIGN_OR_RETURN(const Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
+    QFS_ASSIGN_OR_RETURN(const Descriptor tree,
+                         create_detached_mount(device, list_kernel_options(options)));
+    QFS_RETURN_IF_ERROR(open_connection(device));
+    QFS_RETURN_IF_ERROR(replace_dead_mount(mount_point, tree));
+  } else {
+    QFS_RETURN_IF_ERROR(open_connection(mount_point));
+  }
+  return start_receiving(mount_point);
+}
+
+Result<void> KernelSession::adopt_connection(const Descriptor& device, const MountOptions& options,
+                                             const fuse_lowlevel_ops& operations,
+                                             std::function<void()> unmount_handler) {
+  QFS_RETURN_IF_ERROR(create_session(options, operations, std::move(unmount_handler)));
+  QFS_RETURN_IF_ERROR(open_connection(device));
+  // libfuse handles no request before FUSE_INIT.
+  const std::pair<uint32_t, uint32_t> flags = std::exchange(negotiated_flags_, {});
+  dispatch_stored_request(init_request_);
+  if (negotiated_flags_ == flags) return {};
+  return make_error(
+      ErrorCode::kUnsupportedVersion,
+      "the FUSE connection has flags={:#x} and flags2={:#x}, expected {:#x} and {:#x}", flags.first,
+      flags.second, negotiated_flags_.first, negotiated_flags_.second);
+}
+
+Result<void> KernelSession::start_receiving(const std::string& mount_point) {
+  QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
+  watchdog_.emplace(identity_.device_number);
+  const int descriptor = get_device_descriptor();
+  QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
+  reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
   return {};
 }
@@ -122,7 +159,8 @@ bool KernelSession::may_invalidate_after_failed_lookup() const {
   return kernel_offer_.minor < kMinProtocolMinorVersion;
 }
 
-Task<void> KernelSession::wait_for_queued_requests() {
+Task<void> KernelSession::wait_for_queued_writes(pid_t thread_id) {
+  const WriteAdmission admission(*this, thread_id);
   pollfd device{.fd = fuse_session_fd(session_), .events = POLLIN};
   for (int i = 0; i < kMaxQueuePollCount && poll(&device, 1, 0) > 0; ++i) {
     co_await loop_.sleep_for(kQueuePollInterval);
@@ -192,17 +230,22 @@ ssize_t KernelSession::write_reply(int descriptor, iovec* parts, int part_count,
     reply.max_write = self.max_write_bytes_;
     // An unaligned buffer spans one more page. The kernel lowers this to its limit.
     reply.max_pages = self.max_write_bytes_ / getpagesize() + 1;
+    self.init_request_ = self.get_request_bytes();
+    self.negotiated_flags_ = {reply.flags, reply.flags2};
   } else if (kind == ReplyKind::kOpen) {
     char* end = static_cast<char*>(body.iov_base) + body.iov_len;
     reinterpret_cast<fuse_open_out*>(end)[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
   }
+  const uint32_t length = static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+  // See adopt_connection().
+  if (!self.reply_writer_) return length;
   if (std::exchange(self.is_next_reply_immediate_, false))
     return writev(descriptor, parts, part_count);
   Buffer payload = std::exchange(self.next_reply_payload_, {});
   const size_t copied_part_count = payload.empty() ? part_count : part_count - 1;
   self.reply_writer_->add_reply({parts, copied_part_count}, std::move(payload),
                                 std::exchange(self.may_next_reply_block_, false));
-  return static_cast<const fuse_out_header*>(parts[0].iov_base)->len;
+  return length;
 }
 
 void KernelSession::receive_requests() {
@@ -215,18 +258,58 @@ void KernelSession::receive_requests() {
       loop_.schedule(unmount_callback_);
       return;
     }
-    // libfuse 3.14 has no callback for FUSE_SYNCFS. Only block devices get a real FUSE_BMAP.
-    uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
-    if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
-    // It has none for FUSE_TMPFILE either, whose flags include O_TMPFILE.
-    if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
-    fuse_session_process_buf(session_, &request);
-    if (std::exchange(is_receive_buffer_shared_, false)) {
-      receive_buffer_ = Buffer::allocate(receive_buffer_.size());
+    if (should_defer_request()) {
+      deferred_requests_.emplace_back(get_request_bytes());
+    } else if (dispatch_received_request()) {
       // The shards of this large write travel while the next one is copied and encoded.
       return;
     }
   }
+}
+
+bool KernelSession::should_defer_request() const {
+  if (!is_deferring_) return false;
+  const fuse_in_header& header = get_request_header();
+  const auto thread_id = static_cast<pid_t>(header.pid);
+  if (header.opcode == FUSE_WRITE && admitted_writer_ids_.contains(thread_id)) return false;
+  const bool is_own_thread = tgkill(getpid(), thread_id, 0) == 0;
+  return !is_own_thread;
+}
+
+bool KernelSession::dispatch_received_request() {
+  const fuse_buf request{.size = get_request_header().len,
+                         .mem = receive_buffer_.get_mutable_data()};
+  // libfuse 3.14 has no callback for FUSE_SYNCFS. Only block devices get a real FUSE_BMAP.
+  uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
+  if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
+  // It has none for FUSE_TMPFILE either, whose flags include O_TMPFILE.
+  if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
+  fuse_session_process_buf(session_, &request);
+  if (is_receive_buffer_shared_) receive_buffer_ = Buffer::allocate(receive_buffer_.size());
+  return std::exchange(is_receive_buffer_shared_, false);
+}
+
+bool KernelSession::dispatch_stored_request(std::string_view bytes) {
+  QFS_CHECK(bytes.size() <= receive_buffer_.size());
+  std::ranges::copy(bytes, receive_buffer_.get_mutable_data());
+  return dispatch_received_request();
+}
+
+void KernelSession::dispatch_deferred_requests(
+    const std::function<bool(const fuse_in_header&)>& is_selected) {
+  deferred_requests_.remove_if([&](const std::string& bytes) {
+    if (is_selected && !is_selected(*reinterpret_cast<const fuse_in_header*>(bytes.data())))
+      return false;
+    dispatch_stored_request(bytes);
+    return true;
+  });
+}
+
+KernelSession::WriteAdmission::WriteAdmission(KernelSession& session, pid_t thread_id)
+    : thread_ids_(session.admitted_writer_ids_), position_(thread_ids_.insert(thread_id)) {
+  session.dispatch_deferred_requests([&](const fuse_in_header& header) {
+    return header.opcode == FUSE_WRITE && std::cmp_equal(header.pid, thread_id);
+  });
 }
 
 }  // namespace quorumfs

@@ -4,9 +4,12 @@
 #include <linux/fuse.h>
 
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 
 #include "common/buffer.h"
 #include "fuse/kernel/connection_watchdog.h"
@@ -35,6 +38,18 @@ class KernelSession {
   Result<void> mount(const std::string& mount_point, const MountOptions& options,
                      size_t max_page_count, const fuse_lowlevel_ops& operations,
                      std::function<void()> unmount_handler);
+  // Like mount(), for the connection `device` of another process, whose state has been decoded.
+  // It reads and writes nothing. Errors: kUnsupportedVersion if it would negotiate other flags.
+  Result<void> adopt_connection(const Descriptor& device, const MountOptions& options,
+                                const fuse_lowlevel_ops& operations,
+                                std::function<void()> unmount_handler);
+  // Call it once that process has released the connection.
+  Result<void> start_receiving(const std::string& mount_point);
+  // Lets the connection outlive this process, which must exit without destroying this object.
+  void release_connection() { watchdog_->disarm_process(); }
+  auto get_state_fields() {
+    return std::tie(init_request_, negotiated_flags_, max_write_bytes_, covers_dead_mount_);
+  }
   int get_device_descriptor() const { return fuse_session_fd(session_); }
   const MountIdentity& get_identity() const { return identity_; }
   // Returns whether the kernel may invalidate an entry whose lookup fails with any error but ENOMEM
@@ -45,12 +60,34 @@ class KernelSession {
   // Leaves further requests in the kernel's queue.
   void stop_receiving() { watch_.reset(); }
   bool is_receiving() const { return static_cast<bool>(watch_); }
-  // Waits until the requests in the kernel's queue have been received.
-  Task<void> wait_for_queued_requests();
+  // Waits until the thread's writes in the kernel's queue have reached their handlers.
+  Task<void> wait_for_queued_writes(pid_t thread_id);
+  ReplyWriter& get_reply_writer() { return *reply_writer_; }
+
+  // While this is set, the requests of other processes are stored instead of being handled.
+  void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
+  std::list<std::string>& get_deferred_requests() { return deferred_requests_; }
+  // Starts the handlers of the selected ones, or of all, in order. A callback must not call it.
+  void dispatch_deferred_requests(
+      const std::function<bool(const fuse_in_header&)>& is_selected = nullptr);
+  // While it exists, no write of the thread is deferred.
+  class WriteAdmission {
+   public:
+    WriteAdmission(KernelSession& session, pid_t thread_id);
+    WriteAdmission(const WriteAdmission&) = delete;
+    ~WriteAdmission() { thread_ids_.erase(position_); }
+
+   private:
+    std::multiset<pid_t>& thread_ids_;
+    const std::multiset<pid_t>::iterator position_;
+  };
 
   // The header of the request whose callback is running.
   const fuse_in_header& get_request_header() const {
     return *reinterpret_cast<const fuse_in_header*>(receive_buffer_.data());
+  }
+  std::string_view get_request_bytes() const {
+    return {receive_buffer_.data(), get_request_header().len};
   }
   // These two are for the callback of a write request, whose data is at `data`.
   // Returns the data as a buffer that outlives the callback.
@@ -83,7 +120,15 @@ class KernelSession {
   static void negotiate_capabilities(void* session, fuse_conn_info* connection);
   static ssize_t read_request(int descriptor, void* bytes, size_t size, void* session);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* session);
+  Result<void> create_session(const MountOptions& options, const fuse_lowlevel_ops& operations,
+                              std::function<void()> unmount_handler);
+  Result<void> open_connection(const std::string& path);
+  Result<void> open_connection(const Descriptor& device);
   void receive_requests();
+  bool should_defer_request() const;
+  // These two return whether the handler has kept the receive buffer.
+  bool dispatch_received_request();
+  bool dispatch_stored_request(std::string_view bytes);
 
   EventLoop& loop_;
   MountContext& context_;
@@ -93,6 +138,11 @@ class KernelSession {
   bool covers_dead_mount_ = false;
   bool uses_readdirplus_ = false;
   fuse_init_in kernel_offer_{};
+  std::string init_request_;
+  std::pair<uint32_t, uint32_t> negotiated_flags_;
+  bool is_deferring_ = false;
+  std::list<std::string> deferred_requests_;
+  std::multiset<pid_t> admitted_writer_ids_;
   size_t max_write_bytes_ = 0;
   Buffer receive_buffer_;
   bool is_receive_buffer_shared_ = false;

@@ -26,6 +26,8 @@ class ReplyWriter {
   // The reply is a copy of `parts`, followed by `payload`. With `may_block`, its write may wait for
   // any reply without it.
   void add_reply(std::span<const iovec> parts, Buffer payload = {}, bool may_block = false);
+  bool is_idle() { return queued_replies_.empty() && threads_.is_idle() && !may_be_blocked(); }
+  bool may_be_blocked() { return !blocked_reply_threads_.is_idle(); }
 
  private:
   struct Reply {

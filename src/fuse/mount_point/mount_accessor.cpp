@@ -52,4 +52,8 @@ std::optional<MountAccessor::Access> MountAccessor::find_access(pid_t thread_id)
   return {};
 }
 
+bool MountAccessor::has_call(fuse_ino_t node_id) const {
+  return node_id != 0 && std::ranges::count(slots_, node_id, &Slot::node_id) > 0;
+}
+
 }  // namespace quorumfs

@@ -35,6 +35,7 @@ class MountAccessor {
   Task<Result<void>> run_call(fuse_ino_t node_id, Call call);
   // Returns the call that the thread is making.
   std::optional<Access> find_access(pid_t thread_id) const;
+  bool has_call(fuse_ino_t node_id) const;
 
  private:
   // A call can wait for the page writes of its file.

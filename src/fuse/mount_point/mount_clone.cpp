@@ -19,9 +19,14 @@ MountClone::MountClone(EventLoop& loop, const MountIdentity& mount)
   search_threads_.start_first_thread();
 }
 
+std::shared_ptr<void> MountClone::acquire_reference_by_path() {
+  if (!directory_.expired()) return directory_.lock();
+  Result<Descriptor> root = mount_.open_root();
+  return root ? clone_directory(std::move(*root)) : nullptr;
+}
+
 Task<std::shared_ptr<void>> MountClone::acquire_reference(pid_t thread_id) {
-  if (!directory_.expired()) co_return directory_.lock();
-  if (Result<Descriptor> root = mount_.open_root()) co_return clone_directory(std::move(*root));
+  if (std::shared_ptr<void> reference = acquire_reference_by_path()) co_return reference;
   // Another mount point can be below this mount, so resolving it can cause requests.
   const auto search_mount = [mount = mount_, thread_id] {
     return std::make_shared<Result<Descriptor>>(find_mount_directory(mount, {thread_id}));

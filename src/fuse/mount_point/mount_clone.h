@@ -17,6 +17,8 @@ class MountClone {
   // The mount stays reachable while the result exists. Returns null if neither this process nor
   // the thread has a path to one of its directories.
   Task<std::shared_ptr<void>> acquire_reference(pid_t thread_id);
+  // The same, but only through the mount's own path.
+  std::shared_ptr<void> acquire_reference_by_path();
   // Keeps a bind mount for a short time after its last reference.
   void delay_removal();
   // Returns the identity of the referenced directory, or without one that of the mount.

@@ -45,6 +45,13 @@ bool was_at_path(const NodeTable& nodes, const MountNode& file,
 
 }  // namespace
 
+void MountTableMonitor::start_polling() {
+  for (auto& [mount_id, mount] : bind_mounts_) {
+    for (FileClaim& claim : mount.claims) claim = context_.client.claim_file(*claim);
+  }
+  scope_.spawn(poll_mount_tables());
+}
+
 bool MountTableMonitor::leads_to_mount_point(EntryKey entry) const {
   return std::ranges::any_of(covered_paths_, [&](const std::string& path) {
     return std::ranges::count(list_entries(context_.nodes, path), entry) > 0;
@@ -56,16 +63,16 @@ Task<void> MountTableMonitor::poll_mount_tables() {
     return RelatedMounts::read_from_kernel(device_number);
   };
   double request_count = 0;
-  TimePoint last_use_time;
   while (true) {
-    co_await context_.client.get_runtime().sleep_for(kPollInterval);
+    co_await context_.client.get_runtime().sleep_until(poll_time_);
+    poll_time_ = context_.get_time() + kPollInterval;
     if (const double count = context_.request_counter.Value();
         std::exchange(request_count, count) != count) {
-      last_use_time = context_.get_time();
+      last_use_time_ = context_.get_time();
     }
     const bool has_claims = std::ranges::any_of(
         bind_mounts_, [](const auto& entry) { return !entry.second.claims.empty(); });
-    if (!has_claims && context_.get_time() > last_use_time + kPollingPeriod) continue;
+    if (!has_claims && context_.get_time() > last_use_time_ + kPollingPeriod) continue;
     RelatedMounts mounts = co_await reader_thread_.run_call(read_tables);
     covered_paths_ = std::move(mounts.covered_paths);
     claim_bound_files(mounts.roots);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tuple>
+
 #include "fuse/mount_point/related_mounts.h"
 #include "fuse/nodes/node_table.h"
 #include "io/runtime/blocking_pool.h"
@@ -16,12 +18,18 @@ class MountTableMonitor {
   MountTableMonitor(EventLoop& loop, MountContext& context)
       : context_(context), reader_thread_(loop, 1), scope_(loop) {}
 
-  void start_polling() { scope_.spawn(poll_mount_tables()); }
+  // It also renews the claims of a decoded state.
+  void start_polling();
   // Returns whether the kernel would detach a mount if it invalidated `entry`.
   bool leads_to_mount_point(EntryKey entry) const;
+  auto get_state_fields() {
+    return std::tie(bind_mounts_, covered_paths_, poll_time_, last_use_time_);
+  }
 
  private:
   struct BindMount {
+    auto get_state_fields() { return std::tie(root, claims); }
+
     std::string root;
     // Empty for a directory.
     std::vector<FileClaim> claims;
@@ -34,6 +42,8 @@ class MountTableMonitor {
   // Keyed by mount id.
   std::map<int, BindMount> bind_mounts_;
   std::set<std::string> covered_paths_;
+  TimePoint poll_time_;
+  TimePoint last_use_time_;
   BlockingPool reader_thread_;
   TaskScope scope_;
 };

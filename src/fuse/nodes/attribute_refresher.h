@@ -4,6 +4,7 @@
 
 #include <list>
 #include <set>
+#include <tuple>
 
 #include "fuse/kernel/failure_log.h"
 #include "fuse/mount_point/mount_accessor.h"
@@ -59,6 +60,11 @@ class AttributeRefresher {
   // Ends all waits. Call it when the session stops receiving.
   void stop_refreshes();
 
+  bool is_idle() const { return scope_.get_task_count() == 0 && raised_node_ids_.empty(); }
+  // Returns whether a call on the node is in progress, which can wait for any request on it.
+  bool has_call(fuse_ino_t node_id) const { return accessor_.has_call(node_id); }
+  auto get_state_fields() { return std::tie(directory_name_prefix_); }
+
  private:
   struct Refresh {
     std::shared_ptr<MountNode> node;
@@ -113,7 +119,7 @@ class AttributeRefresher {
 
   MountContext& context_;
   EventLoop& loop_;
-  const std::string directory_name_prefix_;
+  std::string directory_name_prefix_;
   FailureLog failure_log_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
   // The nodes of the calls of raise_size() whose notification is in progress.

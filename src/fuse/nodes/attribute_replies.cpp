@@ -29,6 +29,7 @@ timespec to_timespec(int64_t time_ns) {
 
 double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
                          TimePoint fetch_time) {
+  if (context.is_handing_over) return 0;
   const TimePoint expiry =
       std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
   return std::max(to_seconds(expiry - context.get_time()), 0.0);

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/hash/hash.h>
 #include <fuse_lowlevel.h>
 
 #include <memory>
 #include <optional>
 #include <string_view>
+#include <tuple>
 
 #include "common/ids.h"
 #include "io/runtime/sync.h"
@@ -16,15 +16,17 @@ namespace quorumfs {
 struct EntryKey {
   EntryKey() = default;
   EntryKey(fuse_ino_t parent_node_id, std::string_view name)
-      : parent_id(parent_node_id), name_hash(absl::HashOf(name)) {}
+      : parent_id(parent_node_id), name_hash(std::hash<std::string_view>()(name)) {}
 
   bool operator==(const EntryKey&) const = default;
   template <typename State>
   friend State AbslHashValue(State state, const EntryKey& key) {
     return State::combine(std::move(state), key.parent_id, key.name_hash);
   }
+  auto get_state_fields() { return std::tie(parent_id, name_hash); }
 
   fuse_ino_t parent_id = 0;
+  // Unlike absl::Hash, it is the same in a process that takes the mount over.
   size_t name_hash = 0;
 };
 
@@ -32,12 +34,16 @@ struct EntryKey {
 struct DentryState {
   // A lookup whose result can answer the getattr that follows it in the same system call.
   struct RecentLookup {
+    auto get_state_fields() { return std::tie(thread_id, time); }
+
     pid_t thread_id = 0;
     TimePoint time;
   };
 
   // The last unlink, or replacing rename, of one of the node's links.
   struct LinkRemoval {
+    auto get_state_fields() { return std::tie(entry, has_other_link, reply_time); }
+
     EntryKey entry;
     bool has_other_link = false;
     std::optional<TimePoint> reply_time;
@@ -45,6 +51,10 @@ struct DentryState {
 
   bool is_at_entry(EntryKey entry) const { return key == entry && !offered_entry; }
   bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
+  auto get_state_fields() {
+    return std::tie(key, parent_inode_id, offered_entry, unreachable_parent_id, rename_time,
+                    link_removal, may_have_cached_entry);
+  }
 
   // Where the kernel last found the node, or moved it to.
   EntryKey key;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <tuple>
 #include <utility>
 
 #include "common/ids.h"
@@ -41,6 +42,7 @@ class DirectoryOffsetTable {
                       "offset={} of directory_id={} is unknown or has expired", offset,
                       directory_id);
   }
+  auto get_state_fields() { return std::tie(first_index_, entries_); }
 
  private:
   // A 32-bit program gets EOVERFLOW for a higher offset.

@@ -27,6 +27,7 @@ class DirectoryRelocator {
                                    pid_t caller_thread_id, bool follows_lookup);
   // Returns the directory whose new path the thread is looking up, or null.
   std::shared_ptr<MountNode> find_directory(pid_t thread_id) const;
+  bool is_idle() const { return relocations_.empty(); }
 
  private:
   struct Relocation {

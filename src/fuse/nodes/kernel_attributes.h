@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <tuple>
 
 #include "client/file_types.h"
 #include "fuse/writes/possible_sizes.h"
@@ -19,6 +20,8 @@ class KernelAttributes {
   // A reply to SETATTR, LINK or CREATE. The kernel applies it whenever its caller next runs, even
   // over newer attributes.
   struct UnconditionalReply {
+    auto get_state_fields() { return std::tie(thread_id, time, change_count); }
+
     pid_t thread_id = 0;
     TimePoint time;
     uint64_t change_count = 0;
@@ -59,9 +62,17 @@ class KernelAttributes {
   // Returns whether the kernel may have checked the next SETATTR against the owner `uid`.
   bool may_have_owner(uid_t uid) const;
   const PossibleSizes& get_possible_sizes() const { return possible_sizes_; }
+  auto get_state_fields() {
+    return std::tie(latest_, request_time_, response_time_, expected_size_, write_replies_,
+                    size_before_truncation_, truncation_overlap_end_time_, possible_sizes_,
+                    replaced_sequence_number_, last_write_end_offset_, min_link_count_,
+                    change_count_, confirmed_count_, unconditional_reply_, owner_ids_);
+  }
 
  private:
   struct WriteReply {
+    auto get_state_fields() { return std::tie(time, end_offset); }
+
     TimePoint time;
     uint64_t end_offset = 0;
   };

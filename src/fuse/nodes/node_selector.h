@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <tuple>
 
 #include "fuse/nodes/node_table.h"
 
@@ -51,15 +52,20 @@ class NodeSelector {
   std::shared_ptr<MountNode> find_last_node(pid_t thread_id, EntryKey entry) const;
   // Returns the entry of the thread's last successful lookup.
   EntryKey get_last_entry(pid_t thread_id) const;
+  auto get_state_fields() { return std::tie(threads_); }
 
  private:
   struct LookupRecord {
+    auto get_state_fields() { return std::tie(node_id, entry, time, is_cached); }
+
     fuse_ino_t node_id = 0;
     EntryKey entry;
     TimePoint time;
     bool is_cached = false;
   };
   struct ThreadState {
+    auto get_state_fields() { return std::tie(lookups, has_reported_other_name, offered_move); }
+
     // The latest is first. The kernel can look up a rename's target twice.
     std::array<LookupRecord, 2> lookups;
     bool has_reported_other_name = false;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/state_codec.h"
+
 namespace quorumfs {
 
 NodeTable::NodeTable(uint64_t random_value) : next_node_id_(FUSE_ROOT_ID + 1 + random_value / 4) {
@@ -119,6 +121,29 @@ bool NodeTable::is_within(fuse_ino_t node_id, const MountNode& directory) const 
     node_id = found->second->dentry.key.parent_id;
   }
   return true;
+}
+
+void NodeTable::encode_state(StateEncoder& encoder) const {
+  std::vector<fuse_ino_t> attached_ids;
+  for (const auto& [handle, nodes] : nodes_by_handle_) {
+    for (const std::shared_ptr<MountNode>& node : nodes) attached_ids.push_back(node->node_id);
+  }
+  encoder.encode_values(next_node_id_, nodes_by_id_, attached_ids, node_ids_by_entry_,
+                        alias_entries_);
+}
+
+Result<void> NodeTable::decode_state(StateDecoder& decoder) {
+  std::vector<fuse_ino_t> attached_ids;
+  QFS_RETURN_IF_ERROR(decoder.decode_values(next_node_id_, nodes_by_id_, attached_ids,
+                                            node_ids_by_entry_, alias_entries_));
+  for (const auto& [alias_id, entry] : alias_entries_) {
+    if (auto node = find_node_by_id(get_node(alias_id)->node_id)) nodes_by_id_[alias_id] = node;
+  }
+  for (const fuse_ino_t node_id : attached_ids) {
+    const std::shared_ptr<MountNode> node = get_node(node_id);
+    nodes_by_handle_[node->handle].push_back(node);
+  }
+  return {};
 }
 
 }  // namespace quorumfs

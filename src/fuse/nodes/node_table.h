@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <tuple>
 
 #include "client/file_types.h"
 #include "fuse/caller/truncation_filter.h"
@@ -20,8 +21,16 @@
 
 namespace quorumfs {
 
+class StateDecoder;
+class StateEncoder;
+
 // What the mount knows about a file's pages in the kernel.
 struct MappingState {
+  auto get_state_fields() {
+    return std::tie(accesses, shared_pages, may_have_cached_pages, has_final_pages,
+                    has_private_pages, unaligned_copy_time);
+  }
+
   PageAccessQueue accesses;
   SharedPages shared_pages;
   bool may_have_cached_pages = false;
@@ -35,6 +44,10 @@ struct MappingState {
 
 // What the mount knows about the calls that write a file.
 struct WriteState {
+  auto get_state_fields() {
+    return std::tie(has_asynchronous_writes, truncation_filter, sequencer, last_append);
+  }
+
   // A write has come from AIO or io_uring.
   bool has_asynchronous_writes = false;
   // Empty while the file is not open.
@@ -47,6 +60,12 @@ struct WriteState {
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct MountNode {
+  auto get_state_fields() {
+    return std::tie(node_id, handle, lookup_count, open_count, writer_count, mode, is_buffered,
+                    precedes_rollback, may_be_temporary, symlink_target, kernel_attributes, dentry,
+                    inode_lock_time, creator_thread_id, lock_owners, mapping, writes);
+  }
+
   fuse_ino_t node_id = 0;
   FileHandle handle;
   uint64_t lookup_count = 0;
@@ -115,6 +134,9 @@ class NodeTable {
   std::optional<EntryKey> find_alias_entry(fuse_ino_t node_id) const;
   // Returns whether `node_id` is `directory` or one of its descendants in the kernel.
   bool is_within(fuse_ino_t node_id, const MountNode& directory) const;
+
+  void encode_state(StateEncoder& encoder) const;
+  Result<void> decode_state(StateDecoder& decoder);
 
  private:
   using NodeList = absl::InlinedVector<std::shared_ptr<MountNode>, 1>;

@@ -134,7 +134,7 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
                                  write.get_possible_range());
   const auto may_have_pages = [&] { return pages.may_have_pages(write.get_possible_range()); };
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
-      !has_lock_on_other_file(request, inode_id)) {
+      !context.is_handing_over && !has_lock_on_other_file(request, inode_id)) {
     if (may_have_pages()) {
       QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *file.node, change));
     }
@@ -228,7 +228,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   transfer.follows_append = follows_append || position > 0;
   transfer.follows_ambiguous_write = follows_append && last_append && last_append->is_ambiguous;
   if (!call.is_plain_write(transfer.data.size()))
-    co_await context.session.wait_for_queued_requests();
+    co_await context.session.wait_for_queued_writes(call.thread_id);
   transfer.later_length = ticket->get_later_length();
   transfer.is_at_unadvanced_offset =
       context.open_files.at(write.open_handle).unadvanced_offset == transfer.offset;

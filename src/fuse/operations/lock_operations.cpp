@@ -74,7 +74,9 @@ Task<Result<void>> wait_for_lock(KernelRequest& request, InodeId inode_id, FileL
   TaskScope scope(client.get_runtime());
   scope.spawn(notify_when_available(client.get_lock_manager(), inode_id, lock, finished));
   scope.spawn(forward_event(request.get_interrupt_event(), finished));
+  request.set_waiting_for_lock(true);
   co_await finished.wait();
+  request.set_waiting_for_lock(false);
   if (!request.get_interrupt_event().is_set()) co_return Result<void>{};
   co_return make_error(ErrorCode::kInterrupted, "a signal interrupted the wait for a lock");
 }

@@ -76,18 +76,8 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   }
   if (is_writable(file.flags) && may_buffer_writes(request, *node, file.flags) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
-    open_file.write_buffer = node->write_buffer.lock();
-    // A failure is final only for the handles that were open when it happened.
-    if (!open_file.write_buffer || open_file.write_buffer->has_failed()) {
-      node->write_buffer = open_file.write_buffer = std::make_shared<WriteBuffer>(
-          context.client, context.options, context.write_buffer_memory, node->handle,
-          [&context, origin, handle = node->handle](const Error& error) {
-            context.client.get_writer_registry().record_failed_write(handle);
-            context.failed_write_log.record_failure(origin, error);
-          });
-      if (attributes.is_write_once || is_core_dump(request, file.flags))
-        open_file.write_buffer->enable_commit_delay();
-    }
+    open_file.write_buffer = acquire_write_buffer(context, *node, origin);
+    if (is_core_dump(request, file.flags)) open_file.write_buffer->enable_commit_delay();
   }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
@@ -367,6 +357,21 @@ bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& f
   const uint32_t required_bits =
       (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
   return (granted_bits & required_bits) == required_bits;
+}
+
+std::shared_ptr<WriteBuffer> acquire_write_buffer(MountContext& context, MountNode& node,
+                                                  RequestOrigin origin) {
+  std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock();
+  // A failure is final only for the handles that were open when it happened.
+  if (buffer && !buffer->has_failed()) return buffer;
+  node.write_buffer = buffer = std::make_shared<WriteBuffer>(
+      context.client, context.options, context.write_buffer_memory, node.handle,
+      [&context, origin, handle = node.handle](const Error& error) {
+        context.client.get_writer_registry().record_failed_write(handle);
+        context.failed_write_log.record_failure(origin, error);
+      });
+  if (node.kernel_attributes.get_latest().is_write_once) buffer->enable_commit_delay();
+  return buffer;
 }
 
 void register_open_operations(fuse_lowlevel_ops& operations) {

@@ -8,6 +8,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kUpdatePollInterval = 20ms;
+constexpr Duration kHandoverPollInterval = 1ms;
 constexpr Duration kRetryDelay = 200ms;
 
 // Returns whether an update can be blocked by a request of this mount that waits for the mount of
@@ -117,6 +118,21 @@ Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& 
   co_return watch;
 }
 
+OpenFileUpdater::SavedWatch OpenFileUpdater::save_watch(FileHandle handle) const {
+  const FileState& file = watches_.at(handle).lock()->get_file();
+  return {file.attributes, file.is_partially_updated || file.applied_count != file.change_count};
+}
+
+std::shared_ptr<void> OpenFileUpdater::restore_watch(const SavedWatch& saved) {
+  const FileHandle handle = saved.attributes.handle;
+  if (std::shared_ptr<Watch> watch = watches_[handle].lock()) return watch;
+  auto watch = std::make_shared<Watch>(*this, saved.attributes);
+  watch->get_file().is_partially_updated = saved.needs_update;
+  watches_[handle] = watch;
+  watcher_->add_watch(handle, watch);
+  return watch;
+}
+
 Task<bool> OpenFileUpdater::verify_cached_pages(const MountNode& node) {
   if (!node.mapping.may_have_cached_pages || node.writer_count == 0 ||
       !watches_.contains(node.handle)) {
@@ -204,6 +220,11 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   Runtime& runtime = context_.client.get_runtime();
   while (file->applied_count < file->change_count) {
     if (!file->is_open || context_.is_stopping) co_return;
+    // Otherwise the changes of other clients could prevent a handover for ever.
+    if (context_.is_awaiting_own_calls) {
+      co_await runtime.sleep_for(kHandoverPollInterval);
+      continue;
+    }
     const uint64_t change_count = file->change_count;
     const RangeSet changed_ranges = std::exchange(file->changed_ranges, {});
     if (is_transient_failure(co_await update_kernel(*file, changed_ranges))) {

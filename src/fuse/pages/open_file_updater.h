@@ -33,6 +33,17 @@ class OpenFileUpdater {
   // Makes the kernel drop the pages in `range`, without waiting for that.
   void start_invalidation(FileHandle handle, Range range);
 
+  // A watched file, for a process that takes the mount over.
+  struct SavedWatch {
+    auto get_state_fields() { return std::tie(attributes, needs_update); }
+
+    FileAttributes attributes;
+    bool needs_update = false;
+  };
+  SavedWatch save_watch(FileHandle handle) const;
+  // Like watch_file(), but it does not wait for the registration.
+  std::shared_ptr<void> restore_watch(const SavedWatch& saved);
+
  private:
   struct FileState;
   class Watch;

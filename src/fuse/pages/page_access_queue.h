@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <tuple>
 
 #include "common/range_set.h"
 #include "io/runtime/sync.h"
@@ -52,6 +53,7 @@ class PageAccessQueue {
   void record_end_of_file(uint64_t offset);
   // Returns those offsets below `size` that are zeroed in a cached page.
   RangeSet find_zeroed_ranges(uint64_t size) const;
+  auto get_state_fields() { return std::tie(cached_pages_, zeroed_ranges_); }
 
  private:
   friend class PageInvalidator;

@@ -23,6 +23,7 @@ class PageInvalidator {
   // Raises the kernel's size to at least `size`, also while the kernel ignores attributes. The size
   // changes at once, but the task then waits for the lock of the last page.
   Task<void> raise_size(fuse_ino_t node_id, uint64_t size);
+  bool is_idle() { return threads_.is_idle(); }
 
  private:
   static constexpr size_t kMaxThreadCount = 64;

@@ -1,6 +1,5 @@
 #include "fuse/pages/shared_pages.h"
 
-#include <absl/hash/hash.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -31,7 +30,9 @@ std::string pad_page(std::string_view page) {
 }
 
 size_t compute_checksum(std::string_view page) {
-  return is_partial(page) ? absl::HashOf(pad_page(page)) : absl::HashOf(page);
+  // Unlike absl::Hash, it is the same in a process that takes the mount over.
+  const std::hash<std::string_view> compute_hash;
+  return is_partial(page) ? compute_hash(pad_page(page)) : compute_hash(page);
 }
 
 }  // namespace

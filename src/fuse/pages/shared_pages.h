@@ -56,6 +56,7 @@ class SharedPages {
   void record_page_write(uint64_t offset, std::string_view data);
   // Returns whether the page at `offset` has a checksum, but no copy.
   bool has_only_checksum(uint64_t offset) const;
+  auto get_state_fields() { return std::tie(locks_, boundaries_, copies_, checksums_); }
 
  private:
   // Owner, begin and end of each lock, and of each unlock that has shortened or split one.

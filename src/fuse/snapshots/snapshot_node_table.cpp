@@ -23,4 +23,9 @@ void SnapshotNodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
   slots_.erase(found);
 }
 
+void SnapshotNodeTable::link_decoded_entries() {
+  for (auto entry = node_ids_by_entry_.begin(); entry != node_ids_by_entry_.end(); ++entry)
+    slots_.at(entry->second).entry = entry;
+}
+
 }  // namespace quorumfs

@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include <map>
+#include <tuple>
 
 #include "client/snapshots/snapshot_directory.h"
 
@@ -17,12 +18,16 @@ inline bool is_snapshot_node(fuse_ino_t node_id) { return (node_id & kSnapshotNo
 // The entries that one descriptor has listed. The offset of an entry is its index.
 struct SnapshotListing {
   struct Entry {
+    auto get_state_fields() { return std::tie(name, inode, file_type); }
+
     std::string name;
     SnapshotInode inode;
     uint32_t file_type = 0;
     // Absent if the kernel has to look the entry up, or has already received them.
     std::shared_ptr<const FileAttributes> attributes;
   };
+
+  auto get_state_fields() { return std::tie(entries, has_more); }
 
   std::vector<Entry> entries;
   bool has_more = true;
@@ -42,10 +47,16 @@ class SnapshotNodeTable {
   // Valid until the next change of the table.
   const SnapshotNode& get_node(fuse_ino_t node_id) const { return slots_.at(node_id).node; }
 
+  // Call it after the state is decoded.
+  void link_decoded_entries();
+  auto get_state_fields() { return std::tie(next_node_id_, node_ids_by_entry_, slots_); }
+
  private:
   using EntryMap = std::map<std::tuple<fuse_ino_t, std::string, SnapshotInode>, fuse_ino_t>;
 
   struct Slot {
+    auto get_state_fields() { return std::tie(node, lookup_count); }
+
     SnapshotNode node;
     EntryMap::iterator entry;
     uint64_t lookup_count = 0;

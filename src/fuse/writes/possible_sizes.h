@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <tuple>
 
 namespace quorumfs {
 
@@ -21,10 +22,13 @@ class PossibleSizes {
   bool has_size(uint64_t size) const;
   uint64_t get_max_size() const;
   bool has_several_sizes() const;
+  auto get_state_fields() { return std::tie(intervals_, sequence_number_); }
 
  private:
   // From `min_size` to `max_size` inclusive.
   struct Interval {
+    auto get_state_fields() { return std::tie(min_size, max_size, sequence_number); }
+
     uint64_t min_size = 0;
     uint64_t max_size = 0;
     uint64_t sequence_number = 0;

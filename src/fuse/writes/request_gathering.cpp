@@ -53,7 +53,7 @@ Task<bool> wait_for_ring_submission(MountContext& context, pid_t thread_id) {
     if (context.get_time() >= deadline) co_return false;
     co_await Runtime::get_current().sleep_for(kSubmissionPollInterval);
   }
-  co_await context.session.wait_for_queued_requests();
+  co_await context.session.wait_for_queued_writes(thread_id);
   co_return true;
 }
 
@@ -116,6 +116,7 @@ Task<Result<Buffer>> gather_requests(MountContext& context, WriteSequencer::Tick
                      "the io_uring entry of a write that may be incomplete is unreadable"));
     }
     if (last.get_end_offset() >= call_end_offset) break;
+    const KernelSession::WriteAdmission admission(context.session, call.thread_id);
     const bool has_arrived = co_await ticket.wait_for_adjacent_entry(
         last.get_end_offset(), Runtime::get_current().get_time() + kSubmissionTimeout);
     if (!has_arrived) {

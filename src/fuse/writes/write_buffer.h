@@ -33,6 +33,9 @@ class WriteBuffer {
 
   bool is_empty() const { return runs_.empty(); }
   bool has_failed() const { return error_.has_value(); }
+  const std::optional<Error>& get_error() const { return error_; }
+  // For a new buffer that continues one of another process.
+  void set_error(std::optional<Error> error) { error_ = std::move(error); }
   WriteSizer& get_sizer() { return sizer_; }
 
  private:

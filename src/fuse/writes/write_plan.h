@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <tuple>
 
 #include "common/range_set.h"
 #include "fuse/caller/request_matching.h"
@@ -10,6 +11,10 @@ namespace quorumfs {
 
 // The kernel lets one call at a time append to a file. Its next part starts at `end_offset`.
 struct LastAppend {
+  auto get_state_fields() {
+    return std::tie(thread_id, end_offset, call_end_offset, allows_next_part, is_ambiguous);
+  }
+
   pid_t thread_id = 0;
   uint64_t end_offset = 0;
   // Of the whole call. UINT64_MAX if unknown.

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <tuple>
 #include <vector>
 
 #include "common/stripe_geometry.h"
@@ -25,6 +26,7 @@ class WriteSequencer {
       if (result) return *result;
       return make_error(ErrorCode::kOutcomeUnknown, "the first request of the write was cancelled");
     }
+    auto get_state_fields() { return std::tie(result); }
 
     std::optional<Result<void>> result;
     Event finished;
@@ -104,8 +106,16 @@ class WriteSequencer {
     const std::shared_ptr<Entry> entry_;
   };
 
+  auto get_state_fields() { return std::tie(late_requests_); }
+  // Call it after the state is decoded. The handlers of those groups have ended.
+  void finish_decoded_groups() {
+    for (const auto& [thread_id, requests] : late_requests_) requests.group->finished.set();
+  }
+
  private:
   struct LateRequests {
+    auto get_state_fields() { return std::tie(open_handle, next_offset, end_offset, group); }
+
     uint64_t open_handle = 0;
     uint64_t next_offset = 0;
     std::optional<uint64_t> end_offset;

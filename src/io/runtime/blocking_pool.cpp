@@ -38,6 +38,11 @@ void BlockingPool::submit(std::function<void()> call) {
   }
 }
 
+bool BlockingPool::is_idle() {
+  const MutexLock lock(mutex_);
+  return calls_.empty() && idle_thread_count_ == threads_.size();
+}
+
 void BlockingPool::run_calls() {
   while (true) {
     MutexLock lock(mutex_);

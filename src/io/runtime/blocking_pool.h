@@ -33,6 +33,7 @@ class BlockingPool {
   void start_first_thread() {
     submit([] {});
   }
+  bool is_idle();
 
  private:
   void run_calls();

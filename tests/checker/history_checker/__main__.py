@@ -57,7 +57,7 @@ def create_parser() -> argparse.ArgumentParser:
         client.add_argument("--client-count", type=int, required=True, help="of those that write")
         client.add_argument("--config", type=Path, default=os.environ.get("QUORUMFS_CONFIG"))
         client.add_argument("--mount", type=Path, help="use this mount instead of the library")
-        client.add_argument("--mount-pid", type=int, help="record the stalls of this process")
+        client.add_argument("--mount-pid-file", type=Path, help="record the stalls of its process")
         client.add_argument(
             "--writeback", dest="is_writeback", action="store_true",
             help="the mount has -o writeback, so sync each write",

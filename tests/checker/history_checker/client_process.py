@@ -42,7 +42,7 @@ class ClientOptions:
     client_count: int
     config: Path | None
     mount: Path | None
-    mount_pid: int | None
+    mount_pid_file: Path | None
     is_writeback: bool
     clock_address: tuple[str, int] | None
 
@@ -153,7 +153,7 @@ def _connect_client(options: ClientOptions) -> tuple[FileSystem, HistoryWriter, 
     writer = HistoryWriter(options.output)
     writer.write_record("process", client=options.client, interface=file_system.name)
     recorder = Recorder(writer, options.clock_address)
-    start_thread("stalls", lambda: recorder.record_stalls(options.mount_pid or os.getpid()))
+    start_thread("stalls", lambda: recorder.record_stalls(options.mount_pid_file))
     return file_system, writer, recorder
 
 

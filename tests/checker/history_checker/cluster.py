@@ -197,14 +197,25 @@ class Cluster:
         if self.interfaces[client] != "library":
             mount_point = self.directory / f"mnt{client}"
             mount_point.mkdir(exist_ok=True)
-            command = [self._binary, "mount", "--foreground", mount_point]
+            command = self._make_mount_command(client)
             if self.interfaces[client] == "writeback":
                 command += ["-o", "writeback"]
                 arguments.append("--writeback")
-            mount = self._start_process(f"mount.{client}", command, get_client_group(client))
+            self._start_process(f"mount.{client}", command, get_client_group(client))
             wait_until(mount_point.is_mount, f"mount {client}", timeout=30)
-            arguments += ["--mount", mount_point, "--mount-pid", mount.pid]
+            arguments += ["--mount", mount_point, "--mount-pid-file", f"{mount_point}.pid"]
         self._start_recorder(f"recorder.{client}", "record", arguments, get_client_group(client))
+
+    def replace_mount_process(self, client: int) -> None:
+        name = f"mount.{client}"
+        self._processes["predecessor"] = self._processes[name]
+        command = [*self._make_mount_command(client), "--takeover"]
+        successor = self._start_process(name, command, get_client_group(client))
+        while self._processes["predecessor"].poll() is None:
+            if successor.poll() is not None:
+                raise ClusterError(f"the takeover of {name} has failed")
+            time.sleep(0.02)
+        self._wait_for_success("predecessor")
 
     def kill_client(self, client: int) -> None:
         self._kill_processes([f"mount.{client}", f"recorder.{client}"])
@@ -264,6 +275,10 @@ class Cluster:
 
     def _get_config_path(self, node: int) -> Path:
         return self.directory / f"site/nodes/node.{node}/node.toml"
+
+    def _make_mount_command(self, client: int) -> list[Any]:
+        path = self.directory / f"mnt{client}"
+        return [self._binary, "mount", "--foreground", "--pid-file", f"{path}.pid", path]
 
     def _start_recorder(
         self, name: str, subcommand: str, arguments: list[Any], group: int | None

@@ -67,6 +67,8 @@ class FaultInjector:
             "corrupt": self._corrupt_disks,
             "client_pause": self._pause_clients,
             "client_kill": self._kill_client,
+            "mount_takeover": self._replace_mount_processes,
+            "mount_takeover_2": self._replace_mounts_during_faults,
             "writers_wipe_2": self._fail_writers_and_wipe_nodes,
             "writers_rollback": lambda: self._roll_back_disks(self._fail_writers()),
             "kill_everything": self._kill_nodes_and_clients,
@@ -142,6 +144,18 @@ class FaultInjector:
         with self._record_fault("kill", nodes), self._stop_nodes(nodes):
             # The stopped nodes cannot list their clients.
             self._cluster.run_command("admin", "upgrade", "finalize", "--yes", "--force")
+
+    def _replace_mounts_during_faults(self) -> None:
+        for kind, fail_nodes in (("kill", self._stop_nodes), ("pause", self._suspend_nodes)):
+            nodes = self._cluster.get_leaders()[:MAX_MASKED_NODE_COUNT]
+            with self._record_fault(kind, nodes), fail_nodes(nodes):
+                self._replace_mount_processes()
+
+    def _replace_mount_processes(self) -> None:
+        with self._record_client_fault("mount_takeover", []):
+            for client in self._clients:
+                if self._cluster.interfaces[client] != "library":
+                    self._cluster.replace_mount_process(client)
 
     def _restart_with_version(self, nodes: list[int], version: int) -> None:
         with self._record_fault("kill", nodes), self._stop_nodes(nodes):

@@ -30,7 +30,7 @@ MIN_EXCUSING_STALL_SECONDS = 0.5
 # Faults that only make their nodes fail, and leave the others connected.
 NODE_FAULT_KINDS = ("kill", "pause", "slow", "wipe", "rollback", "corrupt", "power_loss")
 # Faults that must not affect any write.
-HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain")
+HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain", "mount_takeover")
 # Faults that affect the writes of their clients only.
 CLIENT_FAULT_KINDS = ("client_pause", "client_kill", "client_partition")
 MAX_STARVATION_SECONDS = 4

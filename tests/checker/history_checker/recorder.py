@@ -66,11 +66,17 @@ class Recorder:
         )
         return result, value
 
-    def record_stalls(self, client_pid: int) -> NoReturn:
-        """Records how long this process or the event loop of `client_pid` waited for a core."""
+    def record_stalls(self, pid_path: Path | None) -> NoReturn:
+        """Records how long this process or the mount named in `pid_path` waited for a core."""
+        def get_client_pid() -> int:
+            return int(pid_path.read_text()) if pid_path else os.getpid()
+
+        client_pid = get_client_pid()
         last_time, last_delay = time.monotonic(), _get_run_queue_delay(client_pid)
         while True:
             time.sleep(STALL_SAMPLE_SECONDS)
+            if (pid := get_client_pid()) != client_pid:
+                client_pid, last_delay = pid, _get_run_queue_delay(pid)
             now, delay = time.monotonic(), _get_run_queue_delay(client_pid)
             duration = max(now - last_time - STALL_SAMPLE_SECONDS, delay - last_delay)
             if duration >= MIN_STALL_SECONDS:

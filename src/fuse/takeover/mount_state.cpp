@@ -1,0 +1,85 @@
+#include "fuse/takeover/mount_state.h"
+
+#include <filesystem>
+
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+// The members of an OpenFile that refer to shared objects.
+struct FileReferences {
+  auto get_state_fields() { return std::tie(node_id, has_write_buffer, write_error, watch); }
+
+  fuse_ino_t node_id = 0;
+  bool has_write_buffer = false;
+  std::optional<Error> write_error;
+  std::optional<OpenFileUpdater::SavedWatch> watch;
+};
+
+FileReferences save_references(const MountContext& context, const OpenFile& file) {
+  FileReferences references{file.node->node_id, file.write_buffer != nullptr};
+  if (file.write_buffer) references.write_error = file.write_buffer->get_error();
+  if (file.watch) references.watch = context.open_file_updater.save_watch(file.node->handle);
+  return references;
+}
+
+void restore_references(MountContext& context, const FileReferences& references, OpenFile& file) {
+  file.node = context.nodes.get_node(references.node_id);
+  file.node->writes.sequencer->finish_decoded_groups();
+  if (file.claim) file.claim = context.client.claim_file(*file.claim);
+  if (references.watch) file.watch = context.open_file_updater.restore_watch(*references.watch);
+  if (!references.has_write_buffer) return;
+  // A handle that was opened after the failure must not share it.
+  std::weak_ptr<WriteBuffer> other_buffer;
+  if (references.write_error) other_buffer.swap(file.node->write_buffer);
+  file.write_buffer = acquire_write_buffer(context, *file.node, file.origin);
+  file.write_buffer->set_error(references.write_error);
+  if (!other_buffer.expired()) file.node->write_buffer = other_buffer;
+}
+
+}  // namespace
+
+std::string MountStateHeader::read_namespaces() {
+  std::string names;
+  for (const char* type : {"pid", "user", "time"}) {
+    std::error_code error;
+    names += std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", type), error);
+  }
+  return names;
+}
+
+void encode_mount_state(MountContext& context, StateEncoder& encoder) {
+  encoder.encode_values(
+      MountStateHeader{.namespaces = MountStateHeader::read_namespaces(),
+                       .cluster_id = context.client.get_cluster_view().get_map()->cluster_id(),
+                       .option_text = context.options.text});
+  context.client.encode_state(encoder);
+  context.nodes.encode_state(encoder);
+  std::map<uint64_t, FileReferences> references;
+  for (const auto& [open_handle, file] : context.open_files)
+    references[open_handle] = save_references(context, file);
+  std::vector<std::string> requests;
+  for (const KernelRequest::Link& link : context.pending_requests)
+    requests.push_back(link.request->get_lock_message());
+  std::ranges::copy(context.session.get_deferred_requests(), std::back_inserter(requests));
+  encoder.encode_values(context, context.open_files, references, requests);
+}
+
+Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
+  QFS_RETURN_IF_ERROR(context.client.decode_state(decoder));
+  QFS_RETURN_IF_ERROR(context.nodes.decode_state(decoder));
+  std::map<uint64_t, FileReferences> references;
+  QFS_RETURN_IF_ERROR(decoder.decode_values(context, context.open_files, references,
+                                            context.session.get_deferred_requests()));
+  for (auto& [open_handle, file] : context.open_files)
+    restore_references(context, references.at(open_handle), file);
+  for (auto& [thread_id, call] : context.repeated_root_calls) {
+    if (call.node) call.node = context.nodes.find_node_by_id(call.node->node_id);
+  }
+  context.snapshot_nodes.link_decoded_entries();
+  context.frozen_files.resume_timeouts();
+  return {};
+}
+
+}  // namespace quorumfs

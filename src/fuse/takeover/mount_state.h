@@ -1,0 +1,32 @@
+// What a mount process passes to its successor. See docs/design/mount-takeover.md.
+#pragma once
+
+#include "common/state_codec.h"
+
+namespace quorumfs {
+
+struct MountContext;
+
+// The start of the state.
+struct MountStateHeader {
+  // Increment it for any change of a released state other than an appended member.
+  static constexpr uint32_t kFormatVersion = 1;
+
+  // Returns those of this process in which the state's process ids, user ids and times are valid.
+  static std::string read_namespaces();
+  auto get_state_fields() { return std::tie(format_version, namespaces, cluster_id, option_text); }
+
+  uint32_t format_version = kFormatVersion;
+  std::string namespaces;
+  // 0 if the mount has never reached its cluster.
+  uint64_t cluster_id = 0;
+  std::string option_text;
+};
+
+// The mount must be drained.
+void encode_mount_state(MountContext& context, StateEncoder& encoder);
+// Decodes what follows the header into a new `context`. It sends nothing to the kernel, and nothing
+// to the cluster until the loop runs.
+Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder);
+
+}  // namespace quorumfs

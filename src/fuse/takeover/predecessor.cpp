@@ -1,0 +1,113 @@
+#include "fuse/takeover/predecessor.h"
+
+#include <sys/mman.h>
+#include <sys/mount.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "fuse/mount_point/mount_point.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kResponseTimeout = 2 * kDrainTimeout;
+
+// A page fault or a close on the event loop would wait for the process's own reply.
+Result<void> check_own_files(const std::string& mount_point) {
+  if (!is_mounted(mount_point)) return {};
+  QFS_ASSIGN_OR_RETURN(const MountIdentity mount, MountIdentity::read_from_path(mount_point));
+  std::error_code error;
+  std::vector<std::filesystem::path> paths(
+      std::filesystem::directory_iterator("/proc/self/fd", error), {});
+  paths.emplace_back("/proc/self/exe");
+  for (const std::filesystem::path& path : paths) {
+    const Result<MountIdentity> file = MountIdentity::read_from_path(path);
+    if (!file || file->device_number != mount.device_number) continue;
+    return make_error(ErrorCode::kInvalidArgument, "this process uses {}, which is on the mount",
+                      read_symlink(path, error).native());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Predecessor> Predecessor::request_mount(const std::string& mount_point,
+                                               uint64_t cluster_id) {
+  QFS_RETURN_IF_ERROR(check_own_files(mount_point));
+  QFS_ASSIGN_OR_RETURN(Descriptor connection, connect_to_predecessor(mount_point));
+  Predecessor predecessor(std::move(connection));
+  const std::optional<TakeoverMessage> message =
+      receive_message(predecessor.connection_, kResponseTimeout, &predecessor.descriptors_);
+  if (message == TakeoverMessage::kBusy) {
+    return make_error(ErrorCode::kBusy,
+                      "the requests of {} have not finished within {} s; repeat the takeover once "
+                      "the cluster is healthy",
+                      mount_point, to_seconds(kDrainTimeout));
+  }
+  if (message != TakeoverMessage::kState || predecessor.descriptors_.size() < 2) {
+    return make_error(ErrorCode::kBusy,
+                      "the mount process of {} has ended, or has not answered within {} s",
+                      mount_point, to_seconds(kResponseTimeout));
+  }
+  QFS_RETURN_IF_ERROR(predecessor.read_state(cluster_id));
+  return predecessor;
+}
+
+Result<void> Predecessor::read_state(uint64_t cluster_id) {
+  const int file = descriptors_[0].get_number();
+  const size_t length = lseek(file, 0, SEEK_END);
+  void* const address = mmap(nullptr, length, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file, 0);
+  if (address == MAP_FAILED) return make_system_error(errno, "map the mount's state");
+  state_mapping_ = {address, [length](void* mapping) { munmap(mapping, length); }};
+  decoder_ = StateDecoder({static_cast<const char*>(address), length});
+  MountStateHeader header;
+  QFS_RETURN_IF_ERROR(decoder_.decode_values(header));
+  if (header.format_version != MountStateHeader::kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the mount's state has format_version={}, expected {}", header.format_version,
+                      MountStateHeader::kFormatVersion);
+  }
+  if (const std::string namespaces = MountStateHeader::read_namespaces();
+      header.namespaces != namespaces) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this process is in the namespaces {}, expected the mount's {}", namespaces,
+                      header.namespaces);
+  }
+  if (header.cluster_id != 0 && header.cluster_id != cluster_id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the configuration leads to cluster_id={:016x}, expected the mount's {:016x}",
+                      cluster_id, header.cluster_id);
+  }
+  QFS_ASSIGN_OR_RETURN(options_, parse_mount_options(header.option_text));
+  return {};
+}
+
+Result<void> Predecessor::check_options(const MountOptions& options) const {
+  if (std::ranges::is_permutation(options.kernel_options, options_.kernel_options) &&
+      options.attribute_timeout == options_.attribute_timeout) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the options '{}' differ from the mount's '{}' in more than hard, writeback and nopoll",
+      options.text, options_.text);
+}
+
+Result<void> Predecessor::accept_mount(const std::string& mount_point) {
+  // A timeout could make both processes give up the connection.
+  if (!send_message(connection_, TakeoverMessage::kAccepted) ||
+      receive_message(connection_, kNoMessageTimeout) != TakeoverMessage::kReleased) {
+    return make_error(
+        ErrorCode::kBusy,
+        "the mount process of {} has ended, or has resumed because this one was too slow",
+        mount_point);
+  }
+  if (descriptors_.size() > 2 && move_mount(descriptors_[2].get_number(), "", AT_FDCWD,
+                                            mount_point.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0) {
+    return make_system_error(errno, "attach the mount at " + mount_point);
+  }
+  return {};
+}
+
+}  // namespace quorumfs

@@ -1,0 +1,37 @@
+// The connection between a mount process and its successor. All calls block. Those without a Result
+// allocate no memory, so the child of a fork can use them.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/time.h"
+#include "io/process/descriptor.h"
+
+namespace quorumfs {
+
+// How long a mount tries to reach a state that it can hand over.
+inline constexpr Duration kDrainTimeout = 20s;
+inline constexpr Duration kNoMessageTimeout = -1ms;
+
+// In the order in which they are sent. Only kAccepted is from the successor.
+enum class TakeoverMessage : char { kBusy = 'B', kState = 'S', kAccepted = 'A', kReleased = 'R' };
+
+// The socket's name depends on `mount_point`, and on the file system that it now leads to.
+Result<Descriptor> listen_for_successors(const std::string& mount_point);
+// Returns nullopt unless a process of the same user is waiting.
+std::optional<Descriptor> accept_successor(const Descriptor& listener);
+// Any user can have created these sockets.
+std::vector<std::string> list_takeover_sockets(const std::string& mount_point);
+// Errors: kNotFound unless a process of the same user listens.
+Result<Descriptor> connect_to_predecessor(const std::string& mount_point);
+
+// `descriptors` has at most 3 elements.
+bool send_message(const Descriptor& connection, TakeoverMessage message,
+                  std::span<const int> descriptors = {});
+// Returns nullopt after `timeout`, or if the peer has closed the connection.
+std::optional<TakeoverMessage> receive_message(const Descriptor& connection, Duration timeout,
+                                               std::vector<Descriptor>* descriptors = nullptr);
+
+}  // namespace quorumfs
