@@ -23,3 +23,6 @@ for entry in prometheus:prometheus samba:smbd samba:nmbd; do
     "${as_root[@]}" invoke-rc.d "${entry#*:}" stop
   fi
 done
+if [[ " ${missing_packages[*]} " == *" nfs-ganesha "* && -d /run/systemd/system ]]; then
+  "${as_root[@]}" systemctl disable --now nfs-ganesha
+fi

@@ -18,10 +18,20 @@ constexpr std::string_view kIgnoredOptions[] = {"defaults", "auto",      "noauto
                                                 "_netdev",  "user",      "users",  "nouser",
                                                 "relatime", "nodiratime"};
 constexpr uint32_t kMaxAttributeTimeoutMs = 3'600'000;
+// The mount briefly needs a descriptor for each lower number.
+constexpr uint32_t kMaxDeviceMinor = 999;
 
 template <typename Names>
 bool contains_name(const Names& names, std::string_view name) {
   return std::ranges::find(names, name) != std::end(names);
+}
+
+// `item` is KEY=VALUE.
+Result<uint32_t> parse_value(const std::string& item, uint32_t max_value) {
+  uint32_t value = 0;
+  if (absl::SimpleAtoi(item.substr(item.find('=') + 1), &value) && value <= max_value) return value;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "mount option '{}': expected an integer from 0 to {}", item, max_value);
 }
 
 }  // namespace
@@ -41,14 +51,10 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
     } else if (item == "nopoll") {
       options.is_polling_enabled = false;
     } else if (item.starts_with("attribute_timeout_ms=")) {
-      uint32_t timeout_ms = 0;
-      if (!absl::SimpleAtoi(item.substr(item.find('=') + 1), &timeout_ms) ||
-          timeout_ms > kMaxAttributeTimeoutMs) {
-        return make_error(ErrorCode::kInvalidArgument,
-                          "mount option '{}': expected an integer from 0 to {}", item,
-                          kMaxAttributeTimeoutMs);
-      }
+      QFS_ASSIGN_OR_RETURN(const uint32_t timeout_ms, parse_value(item, kMaxAttributeTimeoutMs));
       options.attribute_timeout = std::chrono::milliseconds(timeout_ms);
+    } else if (item.starts_with("device_minor=")) {
+      QFS_ASSIGN_OR_RETURN(options.device_minor, parse_value(item, kMaxDeviceMinor));
     } else if (contains_name(kKernelOptions, item) || item.starts_with("context=")) {
       options.kernel_options.push_back(item);
     } else if (!contains_name(kIgnoredOptions, item) && !item.starts_with("x-") &&

@@ -32,6 +32,8 @@ struct MountOptions {
   Duration connection_timeout = 0s;
   // Polls for input around reads, lookups and opens while cores are idle, instead of sleeping.
   bool is_polling_enabled = true;
+  // The minor number of st_dev, which NFS-Ganesha puts into its handles. 0 lets the kernel choose.
+  uint32_t device_minor = 0;
   // Options that libfuse and the kernel interpret, such as ro.
   std::vector<std::string> kernel_options;
   // The list that was parsed.

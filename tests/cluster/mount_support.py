@@ -91,6 +91,12 @@ def add_mount(cluster, *arguments):
             wait_until(lambda: not pid_path.exists(), description="the mount to exit")
 
 
+def make_isolation_script(mount_point):
+    """In a new mount namespace, the copies of other tests' mounts keep their processes running."""
+    return (f"findmnt -rn -o TARGET -t fuse.quorumfs | grep -vxF {mount_point}"
+            " | xargs -r umount --lazy --no-canonicalize")
+
+
 @contextlib.contextmanager
 def run_container(mount_point, setup_script):
     """Yield a function that runs a script in a new mount namespace, and returns its output."""
@@ -101,9 +107,7 @@ def run_container(mount_point, setup_script):
     with subprocess.Popen(["unshare", "--mount", "sh"], stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, text=True) as shell:
         try:
-            # The copies of other tests' mounts would keep their processes running.
-            run_script(f"findmnt -rn -o TARGET -t fuse.quorumfs | grep -vxF {mount_point}"
-                       " | xargs -r umount --lazy --no-canonicalize")
+            run_script(make_isolation_script(mount_point))
             assert run_script(setup_script) == ""
             yield run_script
         finally:

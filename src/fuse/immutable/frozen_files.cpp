@@ -32,7 +32,7 @@ std::optional<NodeSelector::Selection> FrozenFiles::select_private_node(
   const auto repetition = find_repetition(lookup.thread_id, lookup.attributes.handle.inode_id);
   if (!repetition || repetition->truncating_call || !lookup.attributes.has_final_contents())
     return std::nullopt;
-  MountNode& node = *context_.nodes.add_node(lookup.attributes);
+  MountNode& node = *context_.nodes.add_node(lookup.attributes, /*is_temporary=*/true);
   context_.nodes.detach_node(node);
   node.lookup_count = 1;
   node.mapping.has_private_pages = node.mapping.has_final_pages = true;

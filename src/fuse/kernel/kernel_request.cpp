@@ -6,6 +6,7 @@
 #include "client/immutable/writer_registry.h"
 #include "client/transient_error.h"
 #include "fuse/mount_context.h"
+#include "fuse/operations/handle_lookup.h"
 
 namespace quorumfs {
 namespace {
@@ -109,6 +110,7 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
     entry_.emplace(node_id_, name_);
+    if (is_handle_lookup(name_)) node_id_ = FUSE_ROOT_ID;
   } else if (opcode_ == FUSE_GETXATTR) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1) +
             sizeof(fuse_getxattr_in);
@@ -203,8 +205,10 @@ void KernelRequest::reply_error(const Error& error) {
       entry_ && (is_cluster_failure(error) || error.code == ErrorCode::kPermissionDenied) &&
       context_.session.may_invalidate_after_failed_lookup() &&
       context_.mount_table_monitor.leads_to_mount_point(*entry_);
+  // exportfs_decode_fh() turns every other error into ESTALE, as if the file were deleted.
+  const bool would_be_stale = entry_ && is_handle_lookup(name_) && is_cluster_failure(error);
   fuse_reply_err(std::exchange(raw_request_, nullptr),
-                 would_detach_mount ? ENOMEM : get_errno(error.code));
+                 would_detach_mount || would_be_stale ? ENOMEM : get_errno(error.code));
 }
 
 void KernelRequest::release_caller(const Error& error) {

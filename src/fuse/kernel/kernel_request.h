@@ -103,7 +103,7 @@ class KernelRequest final : private WorkItem {
   const fuse_ctx caller_;
   const TimePoint start_time_;
   const uint32_t opcode_;
-  const fuse_ino_t node_id_;
+  fuse_ino_t node_id_;
   const bool belongs_to_caller_;
   const bool needs_write_access_;
   // Of a lookup or getxattr.

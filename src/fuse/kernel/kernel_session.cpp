@@ -115,13 +115,13 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   QFS_RETURN_IF_ERROR(create_session(options, operations, std::move(unmount_handler)));
   covers_dead_mount_ = is_dead_mount(mount_point);
-  if (covers_dead_mount_) {
+  if (covers_dead_mount_ || options.device_minor != 0) {
     // libfuse refuses a mount point that it cannot stat.
-    QFS_ASSIGN_OR_RETURN(const Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
-    QFS_ASSIGN_OR_RETURN(const Descriptor tree,
-                         create_detached_mount(device, list_kernel_options(options)));
-    QFS_RETURN_IF_ERROR(open_connection(device));
-    QFS_RETURN_IF_ERROR(replace_dead_mount(mount_point, tree));
+    QFS_ASSIGN_OR_RETURN(const DetachedMount mount,
+                         create_detached_mount(list_kernel_options(options), options.device_minor));
+    QFS_RETURN_IF_ERROR(open_connection(mount.device));
+    QFS_RETURN_IF_ERROR(covers_dead_mount_ ? replace_dead_mount(mount_point, mount.tree)
+                                           : attach_mount(mount_point, mount.tree));
   } else {
     QFS_RETURN_IF_ERROR(open_connection(mount_point));
   }
@@ -190,7 +190,7 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   auto& self = *static_cast<KernelSession*>(session);
   connection->max_background = kMaxBackgroundRequestCount;
   connection->congestion_threshold = kCongestionThreshold;
-  connection->want |= connection->capable & FUSE_CAP_CACHE_SYMLINKS;
+  connection->want |= connection->capable & (FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPORT_SUPPORT);
   // The partition applies the umask, unless the directory has a default ACL.
   connection->want |= connection->capable & (FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK);
   // A new size or mtime then drops no pages. PageInvalidator drops those that have changed.

@@ -24,6 +24,8 @@ namespace {
 
 // MOVE_MOUNT_BENEATH of Linux 6.5.
 constexpr unsigned kMoveMountBeneathFlag = 0x200;
+// Other processes can take and free device numbers during an attempt.
+constexpr int kMaxNumberAttemptCount = 100;
 
 // An unprivileged process unmounts through libfuse's setuid helper.
 Result<void> run_unmount_helper(const std::string& path) {
@@ -68,6 +70,44 @@ Result<void> set_file_system_option(const Descriptor& context, const std::string
     return {};
   }
   return make_system_error(errno, "mount option " + option);
+}
+
+Result<Descriptor> create_tree(const Descriptor& context, unsigned attributes) {
+  if (context.get_number() < 0 ||
+      fsconfig(context.get_number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return make_system_error(errno, "create a file system");
+  }
+  Descriptor tree(fsmount(context.get_number(), FSMOUNT_CLOEXEC, attributes));
+  if (tree.get_number() < 0) return make_system_error(errno, "fsmount");
+  return tree;
+}
+
+Result<DetachedMount> create_fuse_mount(std::vector<std::string> options) {
+  QFS_ASSIGN_OR_RETURN(Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
+  options.insert(options.end(),
+                 {fmt::format("fd={}", device.get_number()), fmt::format("rootmode={:o}", S_IFDIR),
+                  fmt::format("user_id={}", getuid()), fmt::format("group_id={}", getgid())});
+  const std::map<std::string, unsigned> attributes_by_option{{"ro", MOUNT_ATTR_RDONLY},
+                                                             {"nosuid", MOUNT_ATTR_NOSUID},
+                                                             {"nodev", MOUNT_ATTR_NODEV},
+                                                             {"noexec", MOUNT_ATTR_NOEXEC},
+                                                             {"noatime", MOUNT_ATTR_NOATIME}};
+  const Descriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  if (context.get_number() < 0) return make_system_error(errno, "fsopen");
+  unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
+  for (const std::string& option : options) {
+    const std::string negation = option == "rw" ? "ro" : "no" + option;
+    if (attributes_by_option.contains(option)) {
+      attributes |= attributes_by_option.at(option);
+    } else if (attributes_by_option.contains(negation)) {
+      attributes &= ~attributes_by_option.at(negation);
+    } else {
+      QFS_RETURN_IF_ERROR(set_file_system_option(context, option));
+    }
+  }
+  if (attributes & MOUNT_ATTR_RDONLY) QFS_RETURN_IF_ERROR(set_file_system_option(context, "ro"));
+  QFS_ASSIGN_OR_RETURN(Descriptor tree, create_tree(context, attributes));
+  return DetachedMount{std::move(device), std::move(tree)};
 }
 
 }  // namespace
@@ -130,46 +170,36 @@ Result<void> detach_dead_mounts(const std::string& path) {
   return {};
 }
 
-Result<Descriptor> create_detached_mount(const Descriptor& device,
-                                         std::vector<std::string> options) {
-  options.insert(options.end(),
-                 {fmt::format("fd={}", device.get_number()), fmt::format("rootmode={:o}", S_IFDIR),
-                  fmt::format("user_id={}", getuid()), fmt::format("group_id={}", getgid())});
-  const std::map<std::string, unsigned> attributes_by_option{{"ro", MOUNT_ATTR_RDONLY},
-                                                             {"nosuid", MOUNT_ATTR_NOSUID},
-                                                             {"nodev", MOUNT_ATTR_NODEV},
-                                                             {"noexec", MOUNT_ATTR_NOEXEC},
-                                                             {"noatime", MOUNT_ATTR_NOATIME}};
-  const Descriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
-  if (context.get_number() < 0) return make_system_error(errno, "fsopen");
-  unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
-  for (const std::string& option : options) {
-    const std::string negation = option == "rw" ? "ro" : "no" + option;
-    if (attributes_by_option.contains(option)) {
-      attributes |= attributes_by_option.at(option);
-    } else if (attributes_by_option.contains(negation)) {
-      attributes &= ~attributes_by_option.at(negation);
-    } else {
-      QFS_RETURN_IF_ERROR(set_file_system_option(context, option));
+// The kernel assigns the lowest free number, so empty file systems occupy the lower ones meanwhile.
+Result<DetachedMount> create_detached_mount(const std::vector<std::string>& options,
+                                            uint32_t device_minor) {
+  std::vector<Descriptor> placeholders;
+  for (int attempt = 0; attempt < kMaxNumberAttemptCount; ++attempt) {
+    while (device_minor != 0) {
+      QFS_ASSIGN_OR_RETURN(Descriptor tree,
+                           create_tree(Descriptor(fsopen("tmpfs", FSOPEN_CLOEXEC)), 0));
+      QFS_ASSIGN_OR_RETURN(const dev_t number, read_device_number(tree));
+      if (minor(number) >= device_minor) break;
+      placeholders.push_back(std::move(tree));
     }
+    QFS_ASSIGN_OR_RETURN(DetachedMount mount, create_fuse_mount(options));
+    if (device_minor == 0 || read_device_number(mount.tree) == makedev(0, device_minor))
+      return mount;
   }
-  if (attributes & MOUNT_ATTR_RDONLY) QFS_RETURN_IF_ERROR(set_file_system_option(context, "ro"));
-  if (fsconfig(context.get_number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
-    return make_system_error(errno, "create the FUSE file system");
-  }
-  Descriptor tree(fsmount(context.get_number(), FSMOUNT_CLOEXEC, attributes));
-  if (tree.get_number() < 0) return make_system_error(errno, "fsmount");
-  return tree;
+  return make_error(ErrorCode::kBusy, "device_minor={} is in use by another file system",
+                    device_minor);
+}
+
+Result<void> attach_mount(const std::string& path, const Descriptor& tree, unsigned flags) {
+  if (move_mount(tree.get_number(), "", AT_FDCWD, path.c_str(), MOVE_MOUNT_F_EMPTY_PATH | flags) ==
+      0)
+    return {};
+  return make_system_error(errno, "attach the mount at " + path);
 }
 
 Result<void> replace_dead_mount(const std::string& path, const Descriptor& tree) {
-  const auto attach_tree = [&](unsigned flags) {
-    return move_mount(tree.get_number(), "", AT_FDCWD, path.c_str(),
-                      MOVE_MOUNT_F_EMPTY_PATH | flags) == 0;
-  };
-  if (attach_tree(kMoveMountBeneathFlag)) return detach_top_mount(path);
-  if (attach_tree(0)) return {};
-  return make_system_error(errno, "mount over the dead mount");
+  if (attach_mount(path, tree, kMoveMountBeneathFlag)) return detach_top_mount(path);
+  return attach_mount(path, tree);
 }
 
 Result<void> prepare_mount_point(const std::string& path) {

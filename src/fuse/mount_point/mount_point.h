@@ -35,10 +35,17 @@ bool is_mounted(const std::string& path);
 // Detaches the quorumfs mounts at `path`, even if files are open. Succeeds if there is none.
 Result<void> detach_mount(const std::string& path);
 
-// Creates a mount without a mount point, which `device`, a descriptor of /dev/fuse, serves.
-// `options` are those of libfuse. It needs CAP_SYS_ADMIN.
-Result<Descriptor> create_detached_mount(const Descriptor& device,
-                                         std::vector<std::string> options);
+// A mount without a mount point.
+struct DetachedMount {
+  // Of /dev/fuse.
+  Descriptor device;
+  Descriptor tree;
+};
+// `options` are those of libfuse. A `device_minor` of 0 leaves the device number to the kernel. It
+// needs CAP_SYS_ADMIN. Errors: kBusy if that number is in use.
+Result<DetachedMount> create_detached_mount(const std::vector<std::string>& options,
+                                            uint32_t device_minor);
+Result<void> attach_mount(const std::string& path, const Descriptor& tree, unsigned flags = 0);
 
 // The functions below call getxattr(2) on `path`.
 

@@ -142,13 +142,11 @@ Task<bool> AttributeRefresher::wait_for_size_raises(const MountNode& node) {
 
 Task<void> AttributeRefresher::run_file_call(std::shared_ptr<MountNode> node,
                                              void (*call)(const Descriptor&, const std::string&)) {
-  const auto position = flushed_nodes_.insert(flushed_nodes_.end(), node);
   std::ignore = co_await accessor_.run_call(
       node->node_id, [call, prefix = directory_name_prefix_](const Descriptor& root, size_t index) {
         call(root, fmt::format("{}/{}", format_directory_path(prefix, index), kFlushedName));
         return Result<void>{};
       });
-  flushed_nodes_.erase(position);
 }
 
 std::shared_ptr<AttributeRefresher::WriteBarrier> AttributeRefresher::find_or_start_barrier(
@@ -377,13 +375,15 @@ void AttributeRefresher::reply_with_directory(fuse_req_t request, FileHandle han
 // The kernel must ignore these attributes, because a new mtime would make it drop the pages.
 void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id,
                                                  uint32_t opcode) {
-  MountNode& node = **std::ranges::find(flushed_nodes_, node_id, &MountNode::node_id);
-  if (node.lookup_count == 0) {
+  if (!context_.nodes.find_node_by_id(node_id)) {
     fuse_reply_err(request, ENOENT);
     return;
   }
+  MountNode& node = *context_.nodes.get_node(node_id);
   context_.session.discard_earlier_attribute_replies(node_id);
-  fuse_entry_param entry{.ino = node_id, .attr = to_stat(node.kernel_attributes.get_latest())};
+  fuse_entry_param entry{.ino = node_id,
+                         .generation = node.handle.generation,
+                         .attr = to_stat(node.kernel_attributes.get_latest())};
   entry.attr.st_size = node.kernel_attributes.get_expected_size();
   if (opcode == FUSE_GETATTR) {
     fuse_reply_attr(request, &entry.attr, 0);
@@ -404,7 +404,8 @@ void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
   refresh.send_time = loop_.get_time();
   refresh.sent_status = to_stat(attributes);
   ++node.lookup_count;
-  const fuse_entry_param entry{.ino = node.node_id, .attr = refresh.sent_status};
+  const fuse_entry_param entry{
+      .ino = node.node_id, .generation = node.handle.generation, .attr = refresh.sent_status};
   fuse_reply_entry(request, &entry);
 }
 

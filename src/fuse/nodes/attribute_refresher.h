@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <list>
 #include <set>
 #include <tuple>
 
@@ -128,7 +127,6 @@ class AttributeRefresher {
   Semaphore discard_slots_{kMaxDiscardCount};
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<WriteBarrier>> barriers_;
   Semaphore barrier_slots_{kMaxBarrierCount};
-  std::list<std::shared_ptr<MountNode>> flushed_nodes_;
   bool is_stopped_ = false;
   MountAccessor accessor_;
   TaskScope scope_;

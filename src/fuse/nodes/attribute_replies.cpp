@@ -109,6 +109,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
                                    : 0;
   node.dentry.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,
+          .generation = node.handle.generation,
           .attr = to_stat(latest),
           .attr_timeout = cache_seconds,
           .entry_timeout = cache_seconds};

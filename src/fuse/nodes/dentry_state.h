@@ -49,6 +49,8 @@ struct DentryState {
     std::optional<TimePoint> reply_time;
   };
 
+  // A node that the kernel has found by a handle has no name yet.
+  bool has_name() const { return key.parent_id != 0; }
   bool is_at_entry(EntryKey entry) const { return key == entry && !offered_entry; }
   bool has_parent(InodeId inode_id) const { return parent_inode_id == inode_id && !offered_entry; }
   auto get_state_fields() {

@@ -71,7 +71,7 @@ DirectoryRelocator::DirectoryRelocator(EventLoop& loop, MountContext& context)
 Task<Result<bool>> DirectoryRelocator::update_parent(std::shared_ptr<MountNode> directory,
                                                      InodeId parent_id, pid_t caller_thread_id,
                                                      bool follows_lookup) {
-  if (directory->dentry.has_parent(parent_id) ||
+  if (!directory->dentry.has_name() || directory->dentry.has_parent(parent_id) ||
       directory->dentry.unreachable_parent_id == parent_id ||
       accessor_.find_access(caller_thread_id)) {
     co_return true;

@@ -47,7 +47,7 @@ NodeSelector::Selection NodeSelector::select_node(const Lookup& lookup) {
   std::shared_ptr<MountNode> node = nodes_.find_node(lookup.attributes.handle, lookup.entry);
   if (!node) {
     node = nodes_.add_node(lookup.attributes);
-  } else if (lookup.attributes.is_directory() &&
+  } else if (lookup.attributes.is_directory() && node->dentry.has_name() &&
              (node->dentry.offered_entry || node->dentry.key.parent_id != lookup.entry.parent_id)) {
     // The kernel gives ELOOP instead of moving a dentry below itself.
     const bool may_offer =

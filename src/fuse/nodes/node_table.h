@@ -99,17 +99,24 @@ struct MountNode {
   WriteState writes;
 };
 
+// A handle of name_to_handle_at(2) holds a node id and 32 bits of the generation. A persistent node
+// id is the same on every mount. Returns 0 if the inode's id is too large for one.
+fuse_ino_t make_persistent_node_id(FileHandle handle);
+// Returns 0 unless `node_id` is persistent.
+InodeId get_persistent_inode_id(fuse_ino_t node_id);
+
 // The nodes that the kernel holds references to.
 class NodeTable {
  public:
-  // Node ids start at a value derived from `random_value`. A handle of name_to_handle_at(2) holds
-  // a node id, and must not name another file on a later mount.
+  // Temporary ids start at a value derived from `random_value`, so that a handle with such an id
+  // names no other file on a later mount.
   explicit NodeTable(uint64_t random_value);
 
   // Counts one more reference of the kernel to the node of `attributes`.
   std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
   // Adds a node without references. Only a directory may have several nodes.
-  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
+  // It gets the persistent id, unless that is in use or `is_temporary`.
+  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes, bool is_temporary = false);
   // Returns another id of `node`, for one reply. The kernel makes a separate inode for it.
   fuse_ino_t add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry);
   // Makes `node` reachable only by its id. The next lookup of its inode adds another node.

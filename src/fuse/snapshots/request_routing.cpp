@@ -1,6 +1,7 @@
 // Keeps every request on a snapshot node from the handlers of live inodes.
 #include <cstring>
 
+#include "fuse/operations/handle_lookup.h"
 #include "fuse/snapshots/snapshot_requests.h"
 
 namespace quorumfs {
@@ -16,6 +17,11 @@ void route_request(fuse_req_t request, fuse_ino_t node_id, Arguments... argument
   if (operations.*kHandler != nullptr)
     return (operations.*kHandler)(request, node_id, arguments...);
   fuse_reply_err(request, EROFS);
+}
+
+void route_lookup(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  if (is_handle_lookup(name)) return dispatch_handle_lookup(request, node_id, name);
+  route_request<&Operations::lookup>(request, node_id, name);
 }
 
 // Only these two can name a snapshot node in second position: the target of a copy is open for
@@ -68,6 +74,7 @@ Operations make_routing_operations(const Operations& live_operations) {
       &Operations::releasedir, &Operations::removexattr, &Operations::rename, &Operations::rmdir,
       &Operations::setattr, &Operations::setlk, &Operations::setxattr, &Operations::statfs,
       &Operations::unlink, &Operations::write>(live_operations);
+  operations.lookup = route_lookup;
   operations.link = route_link;
   operations.rename = route_rename;
   return operations;

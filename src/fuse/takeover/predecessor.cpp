@@ -1,7 +1,6 @@
 #include "fuse/takeover/predecessor.h"
 
 #include <sys/mman.h>
-#include <sys/mount.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -85,7 +84,8 @@ Result<void> Predecessor::read_state(uint64_t cluster_id) {
 
 Result<void> Predecessor::check_options(const MountOptions& options) const {
   if (std::ranges::is_permutation(options.kernel_options, options_.kernel_options) &&
-      options.attribute_timeout == options_.attribute_timeout) {
+      options.attribute_timeout == options_.attribute_timeout &&
+      options.device_minor == options_.device_minor) {
     return {};
   }
   return make_error(
@@ -103,11 +103,7 @@ Result<void> Predecessor::accept_mount(const std::string& mount_point) {
         "the mount process of {} has ended, or has resumed because this one was too slow",
         mount_point);
   }
-  if (descriptors_.size() > 2 && move_mount(descriptors_[2].get_number(), "", AT_FDCWD,
-                                            mount_point.c_str(), MOVE_MOUNT_F_EMPTY_PATH) != 0) {
-    return make_system_error(errno, "attach the mount at " + mount_point);
-  }
-  return {};
+  return descriptors_.size() > 2 ? attach_mount(mount_point, descriptors_[2]) : Result<void>();
 }
 
 }  // namespace quorumfs

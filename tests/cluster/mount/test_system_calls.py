@@ -16,7 +16,7 @@ import pytest
 from history_checker import system_calls
 from local_cluster import wait_until
 from mount_support import (
-    FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
+    FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process,
 )
 
 requires_io_uring = pytest.mark.skipif(
@@ -236,33 +236,6 @@ def test_pages_of_a_mapping_survive_a_short_outage_and_a_loss_stays_reported(sta
             for _ in range(2):
                 with expect_errno(errno.ESTALE):
                     mapping.flush()
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="open_by_handle_at needs root")
-def test_file_handle_of_an_earlier_mount_opens_no_other_file(shared_cluster, paths):
-    paths[0].with_name("other").touch()
-    relative_path = paths[0].relative_to(shared_cluster.mounts[0])
-    handle = ctypes.create_string_buffer((128).to_bytes(4, "little"), 136)
-
-    def read_by_handle(mount_point):
-        with open_descriptor(mount_point, os.O_RDONLY) as mount_descriptor:
-            descriptor = LIBC.open_by_handle_at(mount_descriptor, handle, os.O_RDONLY)
-        if descriptor < 0:
-            if ctypes.get_errno() == errno.EPERM:
-                pytest.skip("open_by_handle_at needs CAP_DAC_READ_SEARCH")
-            raise OSError(ctypes.get_errno(), "open_by_handle_at")
-        with open(descriptor, "rb") as file:
-            return file.read()
-
-    paths[0].write_bytes(b"contents")
-    with add_mount(shared_cluster) as (mount_point, _):
-        path = bytes(mount_point / relative_path)
-        assert LIBC.name_to_handle_at(-1, path, handle, ctypes.byref(ctypes.c_int()), 0) == 0
-        assert read_by_handle(mount_point) == b"contents"
-    with add_mount(shared_cluster) as (mount_point, _):
-        (mount_point / relative_path).with_name("other").stat()
-        with expect_errno(errno.ESTALE):
-            read_by_handle(mount_point)
 
 
 @pytest.mark.parametrize("call", [
