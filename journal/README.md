@@ -44,6 +44,7 @@ The options for a design, their measurements, and the choice.
 - [Repeating writes on the mount](decisions/mount-retries.md)
 - [Kernel round trips and metadata requests on the mount](decisions/mount-round-trips.md)
 - [System calls other than read and write on the mount](decisions/mount-system-calls.md)
+- [A new process takes over the FUSE connection and the client's identity](decisions/mount-takeover.md)
 - [One path for mutations, and one service per partition](decisions/mutation-path.md)
 - [Nodes that are not what they claim](decisions/node-identity.md)
 - [How a node uses its cores](decisions/node-threads.md)
@@ -51,6 +52,7 @@ The options for a design, their measurements, and the choice.
 - [Three outages that the invariants require](decisions/outages-that-the-invariants-require.md)
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
 - [Keeping repair from spreading corruption](decisions/parity-verification.md)
+- [Node ids follow from the inode id, so that file handles persist](decisions/persistent-file-handles.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
 - [Rack maintenance](decisions/rack-maintenance.md)
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)

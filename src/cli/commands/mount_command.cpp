@@ -119,6 +119,9 @@ class MountCommand final : public Command {
                          parse_mount_options(absl::StrJoin(option_lists_, ",")));
     if (!is_foreground_) {
       QFS_ASSIGN_OR_RETURN(ready_descriptor_, fork_daemon());
+      // systemd kills a main process at once, instead of waiting for its exit, unless it was
+      // already its parent when the process reported its id. An exit status now means a failure.
+      if (is_takeover_ && fork() > 0) _exit(EXIT_FAILURE);
     }
     // After the fork, because the client's default name has the process id.
     QFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path_));

@@ -75,7 +75,8 @@ Result<bool> park_connection(MountContext& context) {
   if (tree.get_number() < 0) return make_system_error(errno, "open_tree");
   QFS_RETURN_IF_ERROR(detach_mount(mount.path));
   if (RelatedMounts::read_from_kernel(mount.device_number).locations.empty()) return false;
-  QFS_ASSIGN_OR_RETURN(const Descriptor listener, listen_for_successors(mount.path));
+  QFS_ASSIGN_OR_RETURN(const MountIdentity directory, MountIdentity::read_from_path(mount.path));
+  QFS_ASSIGN_OR_RETURN(const Descriptor listener, listen_for_successors(directory));
   const std::array descriptors{state.get_number(), context.session.get_device_descriptor(),
                                tree.get_number()};
   const pid_t process_id = fork();

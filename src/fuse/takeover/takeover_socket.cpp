@@ -9,7 +9,6 @@
 #include <random>
 
 #include "common/checksum.h"
-#include "fuse/mount_point/mount_point.h"
 
 namespace quorumfs {
 namespace {
@@ -25,9 +24,8 @@ struct MessageBuffer {
 };
 
 // The names are abstract, so they need no writable directory.
-Result<std::string> make_name_prefix(const std::string& mount_point) {
-  QFS_ASSIGN_OR_RETURN(const MountIdentity mount, MountIdentity::read_from_path(mount_point));
-  return fmt::format("quorumfs-mount/{:x}/{:x}/", mount.device_number, compute_crc32c(mount_point));
+std::string make_name_prefix(const MountIdentity& mount) {
+  return fmt::format("quorumfs-mount/{:x}/{:x}/", mount.device_number, compute_crc32c(mount.path));
 }
 
 // `call` is bind(2) or connect(2).
@@ -47,8 +45,8 @@ bool has_same_user(const Descriptor& connection) {
 
 }  // namespace
 
-Result<Descriptor> listen_for_successors(const std::string& mount_point) {
-  QFS_ASSIGN_OR_RETURN(const std::string prefix, make_name_prefix(mount_point));
+Result<Descriptor> listen_for_successors(const MountIdentity& mount) {
+  const std::string prefix = make_name_prefix(mount);
   Descriptor listener(socket(AF_UNIX, kSocketType, 0));
   // Another user could occupy a predictable name.
   std::random_device random;
@@ -67,10 +65,12 @@ std::optional<Descriptor> accept_successor(const Descriptor& listener) {
 
 std::vector<std::string> list_takeover_sockets(const std::string& mount_point) {
   std::vector<std::string> names;
-  const Result<std::string> prefix = make_name_prefix(mount_point);
+  const Result<MountIdentity> mount = MountIdentity::read_from_path(mount_point);
+  if (!mount) return names;
+  const std::string prefix = " @" + make_name_prefix(*mount);
   std::ifstream table("/proc/net/unix");
-  for (std::string line; prefix && std::getline(table, line);) {
-    if (const size_t position = line.find(" @" + *prefix); position != std::string::npos)
+  for (std::string line; std::getline(table, line);) {
+    if (const size_t position = line.find(prefix); position != std::string::npos)
       names.push_back(line.substr(position + 2));
   }
   return names;

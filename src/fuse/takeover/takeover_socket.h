@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
-#include "io/process/descriptor.h"
+#include "fuse/mount_point/mount_point.h"
 
 namespace quorumfs {
 
@@ -18,8 +18,8 @@ inline constexpr Duration kNoMessageTimeout = -1ms;
 // In the order in which they are sent. Only kAccepted is from the successor.
 enum class TakeoverMessage : char { kBusy = 'B', kState = 'S', kAccepted = 'A', kReleased = 'R' };
 
-// The socket's name depends on `mount_point`, and on the file system that it now leads to.
-Result<Descriptor> listen_for_successors(const std::string& mount_point);
+// `mount` is what a successor will find at the mount point.
+Result<Descriptor> listen_for_successors(const MountIdentity& mount);
 // Returns nullopt unless a process of the same user is waiting.
 std::optional<Descriptor> accept_successor(const Descriptor& listener);
 // Any user can have created these sockets.

@@ -5,6 +5,7 @@ import errno
 import os
 import re
 import shlex
+import shutil
 import signal
 import socket
 import subprocess
@@ -118,6 +119,20 @@ def test_mount_stays_in_the_process_group_of_an_automounter_until_it_has_mounted
                 if parent_line in (path / "status").read_text():
                     group_ids.append(os.getpgid(int(path.name)))
     assert group_ids == [os.getpgrp()]
+
+
+@requires_root
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_mount_avoids_its_path_between_leaving_that_group_and_returning(shared_cluster, tmp_path):
+    """autofs would block that access until the command has returned."""
+    (mount_point := tmp_path / "mount").mkdir()
+    trace_path, pid_path = tmp_path / "trace", tmp_path / "pid"
+    script = f"""{BINARY} mount --config {shared_cluster.config_path} --pid-file {pid_path} \
+        {mount_point} && kill $(cat {pid_path})"""
+    subprocess.run(["strace", "-f", "-o", trace_path, "-e", "trace=%file,setsid", "sh", "-c",
+                    script], check=True, timeout=60)
+    calls = re.search("setsid(.*?)SIGTERM", trace_path.read_text(), re.DOTALL)[1]
+    assert str(mount_point) not in calls
 
 
 @requires_root

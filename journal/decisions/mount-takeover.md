@@ -1,0 +1,27 @@
+# A new process takes over the FUSE connection and the client's identity
+
+**Problem.** A restart of the mount ended every open file, lock and container volume. A farm could upgrade a client only between two jobs.
+[The design](../../docs/design/mount-takeover.md) describes the result.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Which process | `execve` in place, or a second process | A second one. A bad key, option or program then leaves the old process running |
+| Locks and temporary files | Acquire them again under a new client id, or keep the id | Keep it. Another client could take a lock in between, and only its owner may write a temporary file. No node had to change |
+| Requests in progress | Stop reading `/dev/fuse`; `FUSE_NOTIFY_RESEND`; read and defer | Defer. A handler can need later requests, such as page writes. A resend needs Linux 6.9, and would repeat mutations |
+| Format | Protocol Buffers, or a list of members in each class | The lists. About 40 classes would each have needed a message and two conversions |
+| Address | A socket in `/run`, or an abstract one | Abstract, with a random suffix: no directory must be writable, and no other user can occupy the name |
+| A stop followed by a start | systemd's descriptor store, or a child process | The child, which also works without systemd. It exists only if the mount is bound elsewhere, so that other programs still get an error at once |
+
+A crashed process is not covered. That would need a copy of the state outside the process at every reply.
+
+## Found by reading, before the first run
+
+- `absl::Hash` differs between processes. It was the checksum of mapped pages, so every dirty page would have counted as a conflict.
+- A leader notifies the connection with the highest id. So the successor creates its client only after the predecessor has stopped.
+- `Client::shut_down()` would end the session's read leases for good. The predecessor exits without it.
+- The timers of claims and writer registrations must be part of the state. Otherwise frequent takeovers would postpone them for ever.
+
+## Found in a virtual machine with Linux 6.1.197 and systemd 252
+
+- The first version opened the mount point to name its socket, after `setsid`. That deadlocked `x-systemd.automount`. The test host has no autofs, so a test now checks the process's system calls.
+- After a reload, `systemctl stop` sent SIGKILL at once, because systemd was not yet the parent of the process that had reported `MAINPID`. A takeover now forks twice.
