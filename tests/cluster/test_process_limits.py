@@ -1,4 +1,4 @@
-"""A mount that cannot create a thread."""
+"""Mounts and nodes that cannot create a thread."""
 
 import contextlib
 import fcntl
@@ -9,8 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from mount_support import open_descriptor
+from mount_support import is_process_running, open_descriptor
 
+pytestmark = pytest.mark.skipif(
+    resource.getrlimit(resource.RLIMIT_STACK)[1] != resource.RLIM_INFINITY,
+    reason="the hard RLIMIT_STACK is finite")
 STACK_BYTES = 1 << 30
 
 
@@ -25,18 +28,34 @@ def set_soft_limit(pid, resource_id, soft_limit):
             resource.prlimit(pid, resource_id, limits)
 
 
-def test_mount_survives_a_thread_limit(start_cluster):
+def prevent_new_threads(pid):
     """Root is exempt from RLIMIT_NPROC, so the address space is limited to less than one stack."""
-    if resource.getrlimit(resource.RLIMIT_STACK)[1] != resource.RLIM_INFINITY:
-        pytest.skip("the hard RLIMIT_STACK is finite")
+    used_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * mmap.PAGESIZE
+    return set_soft_limit(pid, resource.RLIMIT_AS, used_bytes + STACK_BYTES // 2)
+
+
+def test_nodes_survive_a_thread_limit(start_cluster, tmp_path):
+    with set_soft_limit(0, resource.RLIMIT_STACK, STACK_BYTES):
+        cluster = start_cluster(node_count=14, settings={"storage.scrub_interval_ms": 1000})
+    pids, contents = [cluster.get_pid(index) for index in range(14)], os.urandom(1 << 20)
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            stack.enter_context(prevent_new_threads(pid))
+        (cluster.mounts[0] / "file").write_bytes(contents)
+        for command in (["gc", "run"], ["admin", "backup", tmp_path / "backup"], ["fsck"]):
+            cluster.run_command(*command)
+        assert (cluster.mounts[0] / "file").read_bytes() == contents
+        assert all(map(is_process_running, pids))
+
+
+def test_mount_survives_a_thread_limit(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2)
     (cluster.mounts[0] / "file").write_bytes(b"data")
     cluster.kill_mount(0)
     with set_soft_limit(0, resource.RLIMIT_STACK, STACK_BYTES):
         cluster.start()
     pid = cluster.get_pid(0, "client")
-    used_bytes = int(Path(f"/proc/{pid}/statm").read_text().split()[0]) * mmap.PAGESIZE
-    with set_soft_limit(pid, resource.RLIMIT_AS, used_bytes + STACK_BYTES // 2), \
+    with prevent_new_threads(pid), \
             open_descriptor(cluster.mounts[0] / "file", os.O_RDWR) as descriptor:
         assert os.write(descriptor, bytes(8 << 20)) == 8 << 20
         os.truncate(cluster.mounts[1] / "file", 4)

@@ -251,15 +251,21 @@ class RocksDbStore final : public KeyValueStore {
     const MutexLock lock(compaction_mutex_);
     if (Clock::now() < next_compaction_time_.load()) return;
     next_compaction_time_ = Clock::time_point::max();
-    // It can take longer than a disk's operations may.
-    compaction_ = std::async(std::launch::async, [this] {
+    const auto compact_all = [this] {
       const Clock::time_point start_time = Clock::now();
       rocksdb::CompactRangeOptions options;
       options.exclusive_manual_compaction = false;
       // The next write or flush reports a failure.
       database_->CompactRange(options, nullptr, nullptr).PermitUncheckedError();
       next_compaction_time_ = start_time + 10 * (Clock::now() - start_time);
-    });
+    };
+    try {
+      // It can take longer than a disk's operations may.
+      compaction_ = std::async(std::launch::async, compact_all);
+    } catch (const std::system_error&) {
+      // At the process's limit of threads, a later call starts it.
+      next_compaction_time_ = Clock::now();
+    }
   }
 
   std::vector<std::string> list_files() override { return list_rocksdb_files(*database_); }

@@ -56,6 +56,23 @@ TEST(RocksDbStoreTest, VerificationFindsDamageBelowACachedBlock) {
   EXPECT_TRUE(is_error(store->verify_file(names.back()), ErrorCode::kCorruption));
 }
 
+TEST(RocksDbStoreTest, CompactionIsSkippedAtTheThreadLimit) {
+  const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  pthread_attr_t attributes;
+  size_t stack_bytes = 0;
+  pthread_getattr_default_np(&attributes);
+  pthread_attr_getstacksize(&attributes, &stack_bytes);
+  // No stack of the first size can be mapped.
+  for (const size_t size : {size_t{1} << 60, stack_bytes}) {
+    pthread_attr_setstacksize(&attributes, size);
+    ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+    EXPECT_NO_THROW(store->start_compaction());
+  }
+  pthread_attr_destroy(&attributes);
+}
+
 TEST(RocksDbStoreTest, GetsDoNotRereadAFilterThatExceedsACacheShard) {
   const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
