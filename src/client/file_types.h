@@ -17,6 +17,8 @@ namespace quorumfs {
 
 // As in proto::InodeAttributes.
 struct InodeAcls {
+  auto get_state_fields() { return std::tie(access_acl, default_acl); }
+
   std::string access_acl;
   std::string default_acl;
 };
@@ -61,7 +63,7 @@ struct FileAttributes {
     return std::tie(handle, mode, uid, gid, link_count, device_number, size, allocated_bytes,
                     version, atime_ns, mtime_ns, ctime_ns, parent_id, symlink_target, is_buffered,
                     is_write_once, is_frozen, is_immutable, allows_unlinked_writes, volume_id,
-                    is_converting, lease_expiry);
+                    is_converting, lease_expiry, acls);
   }
 
   bool is_directory() const { return S_ISDIR(mode); }

@@ -139,12 +139,12 @@ class MountCommand final : public Command {
 
   // The mount's own client starts later, because a leader sends its notifications to the newest
   // connection of a client, which must not be one of the predecessor.
-  Result<proto::ClusterMap> fetch_cluster_map(EventLoop& loop, Network& network,
-                                              const ClientConfig& config) const {
+  Result<std::pair<proto::ClusterMap, MountStateHeader>> probe_cluster(
+      EventLoop& loop, Network& network, const ClientConfig& config) const {
     Client client(loop, network, config.seeds, config.options);
     QFS_RETURN_IF_ERROR(
         loop.run_task(client.connect(loop.get_time() + from_seconds(connect_timeout_seconds_))));
-    return *client.get_cluster_view().get_map();
+    return std::pair(*client.get_cluster_view().get_map(), MountStateHeader::from_client(client));
   }
 
   Result<void> run_mount(ClientConfig config, MountOptions options, bool has_predecessor) {
@@ -157,9 +157,9 @@ class MountCommand final : public Command {
     proto::ClusterMap map;
     if (has_predecessor) {
       QFS_RETURN_IF_ERROR(check_output_paths());
-      QFS_ASSIGN_OR_RETURN(map, fetch_cluster_map(loop, *network, config));
-      QFS_ASSIGN_OR_RETURN(Predecessor offer,
-                           Predecessor::request_mount(mount_point_, map.cluster_id()));
+      MountStateHeader header;
+      QFS_ASSIGN_OR_RETURN(std::tie(map, header), probe_cluster(loop, *network, config));
+      QFS_ASSIGN_OR_RETURN(Predecessor offer, Predecessor::request_mount(mount_point_, header));
       if (is_takeover_ && option_lists_.empty()) options = offer.get_options();
       QFS_RETURN_IF_ERROR(predecessor.emplace(std::move(offer)).check_options(options));
     } else {

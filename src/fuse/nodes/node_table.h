@@ -63,7 +63,8 @@ struct MountNode {
   auto get_state_fields() {
     return std::tie(node_id, handle, lookup_count, open_count, writer_count, mode, is_buffered,
                     precedes_rollback, may_be_temporary, symlink_target, kernel_attributes, dentry,
-                    inode_lock_time, creator_thread_id, lock_owners, mapping, writes);
+                    inode_lock_time, creator_thread_id, lock_owners, mapping, writes,
+                    stale_acl_expiry);
   }
 
   fuse_ino_t node_id = 0;

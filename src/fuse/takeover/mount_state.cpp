@@ -40,20 +40,21 @@ void restore_references(MountContext& context, const FileReferences& references,
 
 }  // namespace
 
-std::string MountStateHeader::read_namespaces() {
+MountStateHeader MountStateHeader::from_client(Client& client) {
   std::string names;
   for (const char* type : {"pid", "user", "time"}) {
     std::error_code error;
     names += std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", type), error);
   }
-  return names;
+  return {.namespaces = names,
+          .cluster_id = client.get_cluster_view().get_map()->cluster_id(),
+          .root_inode_id = client.get_root_inode_id()};
 }
 
 void encode_mount_state(MountContext& context, StateEncoder& encoder) {
-  encoder.encode_values(
-      MountStateHeader{.namespaces = MountStateHeader::read_namespaces(),
-                       .cluster_id = context.client.get_cluster_view().get_map()->cluster_id(),
-                       .option_text = context.options.text});
+  MountStateHeader header = MountStateHeader::from_client(context.client);
+  header.option_text = context.options.text;
+  encoder.encode_values(header);
   context.client.encode_state(encoder);
   context.nodes.encode_state(encoder);
   std::map<uint64_t, FileReferences> references;

@@ -5,6 +5,7 @@
 
 namespace quorumfs {
 
+class Client;
 struct MountContext;
 
 // The start of the state.
@@ -12,14 +13,18 @@ struct MountStateHeader {
   // Increment it for any change of a released state other than an appended member.
   static constexpr uint32_t kFormatVersion = 1;
 
-  // Returns those of this process in which the state's process ids, user ids and times are valid.
-  static std::string read_namespaces();
-  auto get_state_fields() { return std::tie(format_version, namespaces, cluster_id, option_text); }
+  // Describes this process, without `option_text`.
+  static MountStateHeader from_client(Client& client);
+  auto get_state_fields() {
+    return std::tie(format_version, namespaces, cluster_id, root_inode_id, option_text);
+  }
 
   uint32_t format_version = kFormatVersion;
+  // Those in which the state's process ids, user ids and times are valid.
   std::string namespaces;
   // 0 if the mount has never reached its cluster.
   uint64_t cluster_id = 0;
+  InodeId root_inode_id = 0;
   std::string option_text;
 };
 

@@ -32,7 +32,7 @@ Result<void> check_own_files(const std::string& mount_point) {
 }  // namespace
 
 Result<Predecessor> Predecessor::request_mount(const std::string& mount_point,
-                                               uint64_t cluster_id) {
+                                               const MountStateHeader& own_header) {
   QFS_RETURN_IF_ERROR(check_own_files(mount_point));
   QFS_ASSIGN_OR_RETURN(Descriptor connection, connect_to_predecessor(mount_point));
   Predecessor predecessor(std::move(connection));
@@ -49,11 +49,11 @@ Result<Predecessor> Predecessor::request_mount(const std::string& mount_point,
                       "the mount process of {} has ended, or has not answered within {} s",
                       mount_point, to_seconds(kResponseTimeout));
   }
-  QFS_RETURN_IF_ERROR(predecessor.read_state(cluster_id));
+  QFS_RETURN_IF_ERROR(predecessor.read_state(own_header));
   return predecessor;
 }
 
-Result<void> Predecessor::read_state(uint64_t cluster_id) {
+Result<void> Predecessor::read_state(const MountStateHeader& own_header) {
   const int file = descriptors_[0].get_number();
   const size_t length = lseek(file, 0, SEEK_END);
   void* const address = mmap(nullptr, length, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file, 0);
@@ -67,16 +67,20 @@ Result<void> Predecessor::read_state(uint64_t cluster_id) {
                       "the mount's state has format_version={}, expected {}", header.format_version,
                       MountStateHeader::kFormatVersion);
   }
-  if (const std::string namespaces = MountStateHeader::read_namespaces();
-      header.namespaces != namespaces) {
+  if (header.namespaces != own_header.namespaces) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "this process is in the namespaces {}, expected the mount's {}", namespaces,
-                      header.namespaces);
+                      "this process is in the namespaces {}, expected the mount's {}",
+                      own_header.namespaces, header.namespaces);
   }
-  if (header.cluster_id != 0 && header.cluster_id != cluster_id) {
+  if (header.cluster_id != 0 && header.cluster_id != own_header.cluster_id) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the configuration leads to cluster_id={:016x}, expected the mount's {:016x}",
-                      cluster_id, header.cluster_id);
+                      own_header.cluster_id, header.cluster_id);
+  }
+  if (header.cluster_id != 0 && header.root_inode_id != own_header.root_inode_id) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the credential leads to root_inode_id={}, expected the mount's {}",
+                      own_header.root_inode_id, header.root_inode_id);
   }
   QFS_ASSIGN_OR_RETURN(options_, parse_mount_options(header.option_text));
   return {};

@@ -14,7 +14,8 @@ class Predecessor {
  public:
   // Blocks until the process has drained its requests. Errors: kNotFound; kBusy;
   // kInvalidArgument and kUnsupportedVersion if this process cannot continue that mount.
-  static Result<Predecessor> request_mount(const std::string& mount_point, uint64_t cluster_id);
+  static Result<Predecessor> request_mount(const std::string& mount_point,
+                                           const MountStateHeader& own_header);
 
   const MountOptions& get_options() const { return options_; }
   // Errors: kInvalidArgument if `options` differ in one that the kernel has been given.
@@ -28,7 +29,7 @@ class Predecessor {
  private:
   explicit Predecessor(Descriptor connection) : connection_(std::move(connection)) {}
 
-  Result<void> read_state(uint64_t cluster_id);
+  Result<void> read_state(const MountStateHeader& own_header);
 
   Descriptor connection_;
   // The state's file, /dev/fuse, and the detached mount if it is parked.

@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import socket
+import struct
 import subprocess
 import time
 from pathlib import Path
@@ -262,6 +263,15 @@ def test_mount_of_another_cluster_is_not_taken_over(mount, start_cluster):
         "mount", "--takeover", mount.root, check=False)
     assert "the configuration leads to cluster_id=" in result.stderr
     assert mount.directory.is_dir()
+
+
+def test_acl_stays_known(mount):
+    descriptor = mount.open_file("file")
+    entries = [(1, 6, -1), (2, 4, 5001), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(descriptor, "system.posix_acl_access", acl)
+    mount.replace_process()
+    assert os.getxattr(descriptor, "system.posix_acl_access") == acl
 
 
 @requires_root
