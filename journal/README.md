@@ -103,6 +103,7 @@ Measurements and prototypes, including those that failed.
 - [3,000 mounts on one directory or file](experiments/many-mounts.md)
 - [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)
+- [The floors of real programs in ordinary trees](experiments/ordinary-tree-floors.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
 - [Real programs against CephFS](experiments/real-programs.md)

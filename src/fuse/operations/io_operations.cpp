@@ -359,6 +359,11 @@ KernelRequest::Handler reply_to_write(KernelRequest& request, const WriteArgumen
 
 KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
                                        int file_flags) {
+  // A core dump has no system call whose flags and length could be inspected.
+  if (request.get_context().open_files.at(write.open_handle).is_core_dump) {
+    QFS_CO_RETURN_IF_ERROR(co_await request.run_attempts<write_atomically>(write));
+    co_return co_await reply_to_write(request, write, write.data.size());
+  }
   QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
   co_return co_await reply_to_write(request, write, length);
 }

@@ -42,13 +42,13 @@ bool is_core_dump(const KernelRequest& request, int flags) {
 }
 
 // A write that a frozen or published file refuses must fail at once.
-bool may_buffer_writes(const KernelRequest& request, const MountNode& node, int flags) {
-  const MountContext& context = request.get_context();
+bool may_buffer_writes(const MountContext& context, const OpenFile& file) {
+  const MountNode& node = *file.node;
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
   if (attributes.has_final_contents()) return false;
   if (attributes.is_write_once)
     return context.client.get_writer_registry().is_registered(node.handle);
-  return context.options.is_writeback || node.is_buffered || is_core_dump(request, flags);
+  return context.options.is_writeback || node.is_buffered || file.is_core_dump;
 }
 
 // Sets the fields of `file` for the reply that the caller sends next.
@@ -61,6 +61,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   OpenFile open_file{.node = node,
                      .origin = origin,
                      .is_registered_writer = writer.take_count(),
+                     .is_core_dump = is_core_dump(request, file.flags),
                      .watch = std::move(watch),
                      .mount_reference = std::move(mount_reference)};
   if ((file.flags & O_ACCMODE) == O_RDWR) {
@@ -74,10 +75,10 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     ++node->writer_count;
     context.client.prepare_for_writes();
   }
-  if (is_writable(file.flags) && may_buffer_writes(request, *node, file.flags) &&
+  if (is_writable(file.flags) && may_buffer_writes(context, open_file) &&
       (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
     open_file.write_buffer = acquire_write_buffer(context, *node, origin);
-    if (is_core_dump(request, file.flags)) open_file.write_buffer->enable_commit_delay();
+    if (open_file.is_core_dump) open_file.write_buffer->enable_commit_delay();
   }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
