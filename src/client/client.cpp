@@ -149,6 +149,7 @@ Task<Result<FileAttributes>> Client::mutate_inode(proto::MutationRequest request
 
 Deadline Client::get_operation_deadline() const { return components_->get_operation_deadline(); }
 GroupClient& Client::get_group_client() { return components_->group_client; }
+FileReader& Client::get_file_reader() { return components_->reader; }
 DataPath& Client::get_data_path() { return components_->data_path; }
 
 LockManager& Client::get_lock_manager() { return components_->lock_manager; }

@@ -23,6 +23,7 @@ class Credential;
 class MutationRequest;
 }  // namespace proto
 class DataPath;
+class FileReader;
 class GroupClient;
 class LockManager;
 class MetadataSession;
@@ -160,6 +161,7 @@ class Client {
   MetadataSession& get_metadata_session();
   GroupClient& get_group_client();
   DataPath& get_data_path();
+  FileReader& get_file_reader();
   // For the operations in subdirectories of client/. Returns the attributes of the response.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
   Deadline get_operation_deadline() const;

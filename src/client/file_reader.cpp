@@ -145,21 +145,24 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
                                           mapped.range.get_length(), deadline);
 }
 
-void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped) {
+void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped,
+                                  const RangeMapper& map_chunk) {
   const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
   for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
     const uint64_t boundary = (chunk.end / kReadAheadChunkBytes + 1) * kReadAheadChunkBytes;
     chunk = {chunk.end, std::min(boundary, planned.end)};
     std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(chunk.get_length());
     if (!permit) return;
-    scope_.spawn(fetch_into_cache(handle, chunk, std::move(*permit)));
+    scope_.spawn(fetch_into_cache(handle, chunk, map_chunk, std::move(*permit)));
   }
 }
 
 // Errors are dropped: the read that needs the range fetches it again and reports them.
-Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit) {
+Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, RangeMapper map_chunk,
+                                        Semaphore::Permit permit) {
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
-  Result<MappedRange> mapped = co_await map_range(handle, range, deadline);
+  Result<MappedRange> mapped =
+      co_await (map_chunk ? map_chunk(range, deadline) : map_range(handle, range, deadline));
   if (!mapped || mapped->extents.empty()) co_return;
   co_await fetch_extents(std::move(*mapped), std::move(permit));
 }

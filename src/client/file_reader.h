@@ -30,13 +30,19 @@ class FileReader {
                                  std::vector<FileExtent>* extents);
   void read_extents_ahead(std::vector<proto::Extent> extents);
 
+  using RangeMapper = std::function<Task<Result<MappedRange>>(Range, Deadline)>;
+  // Records the read of `mapped`. Without `map_chunk`, `handle` is that of a live file. With it,
+  // `handle` only identifies a sequence of reads.
+  void start_read_ahead(FileHandle handle, const MappedRange& mapped,
+                        const RangeMapper& map_chunk = nullptr);
+
  private:
   // Errors: kConflict if the file was rewritten between two pages, and the second has no update.
   Task<Result<MappedRange>> map_range(FileHandle handle, Range range, Deadline deadline);
   Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline,
                                         std::vector<FileExtent>* extents);
-  void start_read_ahead(FileHandle handle, const MappedRange& mapped);
-  Task<void> fetch_into_cache(FileHandle handle, Range range, Semaphore::Permit permit);
+  Task<void> fetch_into_cache(FileHandle handle, Range range, RangeMapper map_chunk,
+                              Semaphore::Permit permit);
   Task<void> fetch_extents(MappedRange mapped, Semaphore::Permit permit);
 
   Runtime& runtime_;

@@ -24,3 +24,22 @@ def test_each_wrong_result_is_a_violation(read_values, expected_violation_count)
                   value)
         for index, (action, result, arguments, value) in enumerate(calls)]
     assert len(list(find_snapshot_violations(operations))) == expected_violation_count
+
+
+@pytest.mark.parametrize("action, value, expected_violation_count", [
+    ("snapshot_diff", ["1/counter"], 0),
+    ("snapshot_diff", [], 1),
+    ("mirror_run", [0, 1, 0], 0),
+    ("mirror_run", [0, 0, 0], 1),
+])
+def test_lost_change_is_a_violation(action, value, expected_violation_count):
+    calls = [
+        ("snapshot_create", {"name": "old"}, None), ("counter_write", {"counter": 1}, None),
+        ("snapshot_create", {"name": "new"}, None), ("snapshot_read", {"name": "old"}, [0, 0, 0]),
+        ("snapshot_read", {"name": "new"}, [0, 1, 0]),
+        (action, {"old_name": "old", "name": "mirror" if action == "mirror_run" else "new"}, value)]
+    operations = [
+        Operation(SNAPSHOT_KEY, call_action, index, index + 0.5, Result.OK,
+                  {"volume": "show", **arguments}, call_value)
+        for index, (call_action, arguments, call_value) in enumerate(calls)]
+    assert len(list(find_snapshot_violations(operations))) == expected_violation_count

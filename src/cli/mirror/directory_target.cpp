@@ -27,13 +27,18 @@ struct OpenFile {
     const int return_value =
         fallocate(descriptor.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                   static_cast<off_t>(range.begin), static_cast<off_t>(range.get_length()));
-    if (return_value == 0 || errno != ENOTSUP) return entry.check_call(return_value, "fallocate");
-    return make_error(ErrorCode::kNotSupported, "the file system cannot make holes");
+    if (return_value == 0 || (errno != ENOTSUP && errno != EFBIG))
+      return entry.check_call(return_value, "fallocate");
+    return make_error(ErrorCode::kNotSupported, "the file system cannot make the hole");
   }
 
   Result<void> resize_and_sync(uint64_t size) const {
     QFS_RETURN_IF_ERROR(
         entry.check_call(ftruncate(descriptor.get_number(), static_cast<off_t>(size)), "truncate"));
+    return sync_contents();
+  }
+
+  Result<void> sync_contents() const {
     return entry.check_call(fsync(descriptor.get_number()), "fsync");
   }
 
@@ -214,7 +219,15 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     return update_metadata(std::move(path), std::move(metadata));
   }
 
+  // Every later run would meet the same snapshot, so one user's file must not stop the mirror.
   Task<Result<void>> write_file(const OpenFile& file, const ContentsWriter& write_contents) {
+    const Result<void> result = co_await write_and_sync(file, write_contents);
+    if (!has_error(result, ErrorCode::kFileTooLarge)) co_return result;
+    report_omission_(result.error());
+    co_return co_await pool_.run_call([&] { return file.sync_contents(); });
+  }
+
+  Task<Result<void>> write_and_sync(const OpenFile& file, const ContentsWriter& write_contents) {
     const auto write_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
       co_return co_await pool_.run_call([&] { return file.write_bytes(offset, data.get_view()); });
     };

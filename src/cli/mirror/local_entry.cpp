@@ -45,7 +45,9 @@ Result<LocalEntry> LocalEntry::open_parent(const Descriptor& root, const std::st
 Result<void> LocalEntry::check_call(int64_t return_value, std::string_view call_name) const {
   if (return_value >= 0) return {};
   const int errno_value = errno;
-  return make_system_error(errno_value, fmt::format("{} {}", call_name, path_));
+  Failure failure = make_system_error(errno_value, fmt::format("{} {}", call_name, path_));
+  if (errno_value == EFBIG) failure.value().code = ErrorCode::kFileTooLarge;
+  return failure;
 }
 
 Result<struct stat> LocalEntry::get_status() const {
@@ -102,14 +104,15 @@ Result<Descriptor> LocalEntry::create_file() const {
 Result<void> LocalEntry::create_special_file(const FileAttributes& attributes,
                                              const OmissionHandler& report_omission) const {
   QFS_RETURN_IF_ERROR(unlink_recursively());
-  if (attributes.is_symlink()) {
-    return check_call(symlinkat(attributes.symlink_target.c_str(), get_directory(), get_name()),
-                      "symlink");
-  }
-  const int return_value = mknodat(get_directory(), get_name(),
-                                   (attributes.mode & S_IFMT) | S_IWUSR, attributes.device_number);
-  if (return_value == 0 || errno != EPERM) return check_call(return_value, "mknod");
-  report_omission(check_call(return_value, "mknod").error());
+  const char* call_name = attributes.is_symlink() ? "symlink" : "mknod";
+  const int return_value =
+      attributes.is_symlink()
+          ? symlinkat(attributes.symlink_target.c_str(), get_directory(), get_name())
+          : mknodat(get_directory(), get_name(), (attributes.mode & S_IFMT) | S_IWUSR,
+                    attributes.device_number);
+  if (return_value == 0 || (errno != EPERM && errno != ENAMETOOLONG))
+    return check_call(return_value, call_name);
+  report_omission(check_call(return_value, call_name).error());
   return create_file().map([](const Descriptor&) {});
 }
 

@@ -25,7 +25,7 @@ class LocalEntry {
 
   // Accepts an existing directory.
   Result<void> create_directory() const;
-  // These three replace an existing entry. An empty file stands in for a refused device node.
+  // These three replace an existing entry. An empty file stands in for a refused special file.
   Result<Descriptor> create_file() const;
   Result<void> create_special_file(const FileAttributes& attributes,
                                    const OmissionHandler& report_omission) const;

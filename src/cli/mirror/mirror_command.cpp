@@ -48,8 +48,8 @@ class MirrorCommand final : public SnapshotCommand {
     QFS_CO_RETURN_IF_ERROR(co_await update_target(client, *target));
     if (omission_count == 0) co_return {};
     co_return make_error(ErrorCode::kNotSupported,
-                         "the run is complete, but the target refused {} extended attributes or "
-                         "device nodes",
+                         "the run is complete, but the target refused {} extended attributes, "
+                         "special files or file sizes",
                          omission_count.load());
   }
 

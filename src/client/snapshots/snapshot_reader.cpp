@@ -4,6 +4,7 @@
 
 #include "client/attribute_conversion.h"
 #include "client/data/data_path.h"
+#include "client/file_reader.h"
 #include "client/metadata_session.h"
 #include "client/path_resolution.h"
 #include "common/stripe_geometry.h"
@@ -151,19 +152,31 @@ Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offs
   }
 }
 
-Task<Result<Buffer>> SnapshotReader::read_range(SnapshotInode file, Range range,
-                                                Deadline deadline) const {
+Task<Result<MappedRange>> SnapshotReader::map_range(SnapshotInode file, Range range) const {
+  uint64_t file_size = 0;
   std::vector<proto::Extent> extents;
   for (uint64_t offset = range.begin; offset < range.end;) {
     QFS_CO_ASSIGN_OR_RETURN(const Response page,
                             co_await read_extent_page(file, {offset, range.end}));
-    range.end = std::clamp(page.attributes().size(), range.begin, range.end);
+    file_size = page.attributes().size();
+    range.end = std::clamp(file_size, range.begin, range.end);
     extents.insert(extents.end(), page.extents().begin(), page.extents().end());
     offset = page.end_offset();
   }
-  if (range.get_length() == 0) co_return Buffer();
-  co_return co_await client_.get_data_path().read_data(std::move(extents), range.begin,
-                                                       range.get_length(), deadline);
+  co_return MappedRange{range, file_size, std::move(extents)};
+}
+
+Task<Result<Buffer>> SnapshotReader::read_range(SnapshotInode file, Range range,
+                                                Deadline deadline) const {
+  QFS_CO_ASSIGN_OR_RETURN(MappedRange mapped, co_await map_range(file, range));
+  if (mapped.range.get_length() == 0) co_return Buffer();
+  // No live file has such a generation.
+  const FileHandle sequence{file.inode_id, ~file.snapshot.snapshot_id};
+  client_.get_file_reader().start_read_ahead(
+      sequence, mapped,
+      [reader = *this, file](Range chunk, Deadline) { return reader.map_range(file, chunk); });
+  co_return co_await client_.get_data_path().read_data(
+      std::move(mapped.extents), mapped.range.begin, mapped.range.get_length(), deadline);
 }
 
 }  // namespace quorumfs

@@ -9,6 +9,8 @@
 
 namespace quorumfs {
 
+struct MappedRange;
+
 // An inode as one snapshot has it. No operation of Client accepts this type.
 struct SnapshotInode {
   // Returns the inode of `entry`, which is from the same snapshot.
@@ -54,6 +56,7 @@ class SnapshotReader {
  private:
   Task<Result<proto::QuerySnapshotResponse>> send_query(SnapshotInode inode,
                                                         proto::QuerySnapshotRequest request) const;
+  Task<Result<MappedRange>> map_range(SnapshotInode file, Range range) const;
   Task<Result<Buffer>> read_range(SnapshotInode file, Range range, Deadline deadline) const;
 
   Client& client_;

@@ -20,7 +20,8 @@ void list_changed_inodes(const GroupStore& store, const Request& request,
   const VolumeId volume_id = request.volume_id();
   uint32_t row_count = 0;
   const auto count_row = [&](std::string_view key) {
-    if (++row_count == 1 || (row_count <= kMaxScannedRowCount && !time_slice.has_ended()))
+    ++row_count;
+    if (row_count == 1 || (row_count <= kMaxScannedRowCount && !time_slice.has_ended()))
       return true;
     response.set_resume_key(std::string(key));
     return false;

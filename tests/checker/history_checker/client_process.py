@@ -103,7 +103,7 @@ def run_workload(options: ClientOptions, interval: float, stream_interval: float
         }
     if isinstance(file_system, Library):
         functions["snapshot"] = functools.partial(
-            run_snapshot_thread, file_system.client, recorder, stop_event
+            run_snapshot_thread, file_system.client, recorder, stop_event, options.config
         )
         functions["quota"] = functools.partial(
             run_quota_thread, file_system.client, recorder, stop_event

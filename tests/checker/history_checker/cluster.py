@@ -87,6 +87,7 @@ class Cluster:
         self._environment = os.environ | {
             "QUORUMFS_BINARY": str(self._binary),
             "QUORUMFS_CONFIG": str(directory / "site/admin.toml"),
+            "PATH": f"{build_directory}:{os.environ['PATH']}",
             "PYTHONPATH": f"{Path(__file__).parents[1]}:{build_directory / 'python'}",
         }
 

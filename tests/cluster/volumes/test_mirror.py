@@ -20,6 +20,14 @@ MIRROR_DIRECTORY = ".quorumfs-mirror"
 WITHOUT_OVERRIDE = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"]
 
 
+def delete_volume(client, path):
+    for snapshot in client.list_snapshots(path):
+        for holder in snapshot.holders:
+            client.release_snapshot(path, snapshot.name, holder)
+        client.delete_snapshot(path, snapshot.name)
+    client.delete_volume(path, recursive=True)
+
+
 @pytest.fixture
 def volume(shared_cluster):
     """The path of a new volume, relative to the root."""
@@ -27,11 +35,7 @@ def volume(shared_cluster):
     client = quorumfs.FileSystem(shared_cluster.config_path)
     client.create_volume(path)
     yield path
-    for snapshot in client.list_snapshots(path):
-        for holder in snapshot.holders:
-            client.release_snapshot(path, snapshot.name, holder)
-        client.delete_snapshot(path, snapshot.name)
-    client.delete_volume(path, recursive=True)
+    delete_volume(client, path)
 
 
 def list_paths(directory):
@@ -82,6 +86,8 @@ def apply_random_changes(root, generator, change_count):
             (os.chmod, file, generator.choice([0o444, 0o2750])),
             (os.chmod, directory, generator.choice([0o555, 0o1770])),
             (os.setxattr, generator.choice([file, directory]), "user.state", data[:9]),
+            (subprocess.run, ["setfacl", generator.choice(["-mu:1001:rw", "-b"]), file]),
+            (subprocess.run, ["setfacl", generator.choice(["-md:g:2001:r", "-k"]), directory]),
             (os.removexattr, file, "user.state"),
             (subprocess.run, ["fallocate", "--punch-hole", f"-o{offset // 4}", "-l5000", file]),
         ])
@@ -211,20 +217,42 @@ def test_run_copies_only_the_changed_bytes_and_what_the_target_lost(
     assert shared_cluster.get_report(*command)["copied_bytes"] == 0
 
 
-def test_frozen_file_of_a_target_is_replaced(shared_cluster, volume):
-    root, target = shared_cluster.mounts[0] / volume, shared_cluster.mounts[0] / f"{volume}.copy"
+@pytest.fixture
+def target_volume(shared_cluster, volume):
+    """The path of an empty volume on a mount, and the arguments that select it."""
+    name = f"{volume}.copy"
     client = quorumfs.FileSystem(shared_cluster.config_path)
-    client.create_volume(target.name)
-    client.set_write_once(target.name)
-    arguments = ["--to-config", shared_cluster.config_path, "--to-volume", target.name]
+    client.create_volume(name)
+    yield (shared_cluster.mounts[0] / name, "--to-config", shared_cluster.config_path,
+           "--to-volume", name)
+    delete_volume(client, name)
+
+
+def test_frozen_file_of_a_target_is_replaced(shared_cluster, volume, target_volume):
+    root = shared_cluster.mounts[0] / volume
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    client.set_write_once(target_volume[-1])
     (root / "frame").write_bytes(b"first")
     (root / "link").hardlink_to(root / "frame")
-    check_mirror_run(shared_cluster, volume, target, *arguments)
-    wait_until(lambda: client.is_frozen(f"{target.name}/frame"))
+    check_mirror_run(shared_cluster, volume, *target_volume)
+    wait_until(lambda: client.is_frozen(f"{target_volume[-1]}/frame"))
     write_at_offset(root / "frame", 1, b"I")
-    name = check_mirror_run(shared_cluster, volume, target, *arguments)
-    client.delete_snapshot(target.name, name)
-    client.delete_volume(target.name, recursive=True)
+    check_mirror_run(shared_cluster, volume, *target_volume)
+
+
+@pytest.mark.parametrize("is_volume", [False, True])
+def test_targets_have_the_acls_of_the_source_and_inherit_none(
+        shared_cluster, volume, target_volume, tmp_path, is_volume):
+    target, *arguments = target_volume if is_volume else (tmp_path, "--to-directory", tmp_path)
+    for script, path_with_acl in [
+        ("mkdir shot; touch shot/a shot/b; setfacl -m d:g:2001:rw shot; "
+         "setfacl -m u:1001:r shot/a", "shot/a"),
+        ("mkdir shot/c; touch shot/d; setfacl -b shot/a shot/c shot/d; "
+         "setfacl -m u:1001:r shot/b", "shot/b"),
+    ]:
+        subprocess.run(["sh", "-ec", script], cwd=shared_cluster.mounts[0] / volume, check=True)
+        check_mirror_run(shared_cluster, volume, target, *arguments)
+        assert os.listxattr(target / path_with_acl) == ["system.posix_acl_access"]
 
 
 def test_refused_runs_name_their_cause_and_change_nothing(shared_cluster, volume, tmp_path):
@@ -261,3 +289,20 @@ def test_refused_runs_name_their_cause_and_change_nothing(shared_cluster, volume
     (target / MIRROR_DIRECTORY / "state").write_text("{")
     assert "malformed" in get_error("--to-directory", target)
     assert client.list_snapshots(volume) == []
+
+
+def test_file_beyond_the_limits_of_a_directory_does_not_stop_the_mirror(
+        shared_cluster, volume, tmp_path):
+    """ext4 refuses the size and the attribute. Other file systems may accept them."""
+    file = shared_cluster.mounts[0] / volume / "file"
+    file.write_bytes(b"first")
+    os.truncate(file, 1 << 60)
+    os.setxattr(file, "user.large", bytes(30_000))
+    result = shared_cluster.run_command(
+        "mirror", volume, "--name", "offsite", "--to-directory", tmp_path, check=False)
+    copy = tmp_path / "file"
+    if copy.stat().st_size != 1 << 60 or not os.listxattr(copy):
+        assert result.returncode != 0 and "the run is complete" in result.stderr
+    os.truncate(file, 4)
+    os.removexattr(file, "user.large")
+    check_mirror_run(shared_cluster, volume, tmp_path, "--to-directory", tmp_path)

@@ -305,6 +305,34 @@ TEST_P(RandomMirrorTest, DiffEqualsTheComparisonOfCompleteListings) {
   expect_consistent();
 }
 
+// Each directory changes once, so no other change makes the diff examine it.
+TEST_P(RandomMirrorTest, DiffHasTheEntriesOfTransactionsThatSpanTheCut) {
+  constexpr size_t kMoveCount = 150;
+  const auto add_directory = [&](std::string name) -> Task<InodeId> {
+    co_return get_value(co_await client->create_directory(volume_id, name)).handle.inode_id;
+  };
+  std::vector<std::pair<InodeId, InodeId>> moves(kMoveCount);
+  run_task(run_with_concurrency(kMoveCount, 16, [&](size_t index) -> Task<void> {
+    moves[index].first = co_await add_directory(fmt::format("source{}", index));
+    moves[index].second = co_await add_directory(fmt::format("target{}", index));
+    // The file's inode then changes in the same log entry as the target directory.
+    get_value(co_await client->create_file(moves[index].second, "file", CreateMode::kExclusive));
+    get_value(
+        co_await client->rename_entry(moves[index].second, "file", moves[index].first, "file"));
+  }));
+  take_snapshot("before");
+  changes.spawn(run_concurrently(kMoveCount, [&](size_t index) -> Task<void> {
+    co_await client->get_runtime().sleep_for(index * 100us);
+    get_value(
+        co_await client->rename_entry(moves[index].first, "file", moves[index].second, "file"));
+  }));
+  take_snapshot("during");
+  apply_changes(0);
+  take_snapshot("after");
+  check_diff("before", "during");
+  check_diff("during", "after");
+}
+
 // A paused run is like a killed one, until it continues during or after its successor.
 TEST_P(RandomMirrorTest, RunThatIsPausedAtAnyRequestIsFinishedByTheNext) {
   std::string name;
