@@ -53,6 +53,7 @@ The options for a design, their measurements, and the choice.
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
 - [Keeping repair from spreading corruption](decisions/parity-verification.md)
 - [Node ids follow from the inode id, so that file handles persist](decisions/persistent-file-handles.md)
+- [POSIX ACLs as inode attributes](decisions/posix-acls.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
 - [Rack maintenance](decisions/rack-maintenance.md)
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)

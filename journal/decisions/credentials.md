@@ -31,3 +31,12 @@ Signed read capabilities per segment would close that gap, at the cost of a requ
 
 A datagram and a routing header each grow by 8 bytes. A node keeps one encryption context per credential, instead of one.
 A commit with one volume grows by about 9 bytes in the log.
+
+`bench append --writers 16` ran with a credential of one volume, on 14 nodes that shared 3 cores of a loaded host. In one profile of the
+nodes (`perf`, 43,553 samples), the functions that check credentials or handle the `Principal` had 0.4% of the samples. Half of that is
+the search in the map. Inlined checks and the lookup of the encryption context are not included.
+
+| Client CPU per write, alternating runs | 1 | 2 | 3 |
+|---|---|---|---|
+| Default credential | 374 us | 346 us | 438 us |
+| One volume | 393 us | 399 us | 414 us |

@@ -6,6 +6,7 @@
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
+#include "common/log.h"
 
 namespace quorumfs {
 namespace {
@@ -83,6 +84,9 @@ Result<void> MapSubscriber::apply_update(const std::string& source_address,
 void MapSubscriber::record_revocation(const Peer& source, const Error& refusal) {
   if (source.node_id == 0) refusing_seed_addresses_.insert(source.address);
   if (source.node_id != 0 || 2 * refusing_seed_addresses_.size() > seed_addresses_.size()) {
+    // Before the first map, wait_for_map() reports it.
+    if (!view_.get_revocation() && view_.get_map()->version() != 0)
+      QFS_LOG_WARNING("{}", refusal.message);
     view_.set_revocation(refusal);
   }
 }

@@ -17,8 +17,6 @@ constexpr uint64_t kDirectorySizeBytes = 4096;
 constexpr Duration kRecentLookupLifetime = 10ms;
 // How long a caller may take to run after its reply.
 constexpr Duration kMaxSchedulingDelay = 10s;
-// The kernel can cache an ACL between its eviction and the GETATTR that follows, and keeps it after
-// a lookup under a new name. It evicts it again only if that reply has no timeout.
 constexpr Duration kStaleAclLifetime = 1s;
 constexpr Duration kWakeupPollInterval = 100us;
 
@@ -48,6 +46,21 @@ Task<SystemCall> read_call_after_wakeup(MountContext& context, pid_t thread_id) 
       co_return call;
     }
     co_await context.client.get_runtime().sleep_for(kWakeupPollInterval);
+  }
+}
+
+// The kernel evicts ACLs before a GETATTR, so another thread can restore the old ones before the
+// reply. A lookup under a new name evicts none.
+void evict_cached_acls(MountContext& context, MountNode& node, const FileAttributes& attributes) {
+  const FileAttributes& previous = node.kernel_attributes.get_latest();
+  // This notification also discards the reply's mode and owner, which only files have refreshed.
+  if (attributes.is_regular_file() || std::tie(attributes.mode, attributes.uid, attributes.gid) ==
+                                          std::tie(previous.mode, previous.uid, previous.gid)) {
+    for (const fuse_ino_t node_id : context.nodes.list_node_ids(node)) {
+      context.session.discard_earlier_attribute_replies(node_id);
+    }
+  } else {
+    node.stale_acl_expiry = context.get_time() + kStaleAclLifetime;
   }
 }
 
@@ -81,7 +94,7 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
   context.frozen_files.detach_nodes_after_rollback();
   if (const FileAttributes& previous = node.kernel_attributes.get_latest();
       previous.mode != 0 && !previous.has_same_acls(attributes)) {
-    node.stale_acl_expiry = context.get_time() + kStaleAclLifetime;
+    evict_cached_acls(context, node, attributes);
   }
   node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
   const FileAttributes& latest = node.kernel_attributes.get_latest();

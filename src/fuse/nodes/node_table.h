@@ -84,8 +84,6 @@ struct MountNode {
   KernelAttributes kernel_attributes;
   // Until then, the kernel may have an ACL that has been replaced.
   TimePoint stale_acl_expiry;
-  // The GETATTR requests that wait for the cluster.
-  uint32_t pending_fetch_count = 0;
   DentryState dentry;
   CreationPredictor creation_predictor;
   // See AttributeRefresher::record_inode_lock().

@@ -40,16 +40,14 @@ void reply_with_acl(fuse_req_t request, const FileAttributes& attributes, std::s
   fuse_reply_err(request, ENODATA);
 }
 
-// A permission check or a lookup has just fetched the attributes. But a path reaches the root
-// without a lookup, and the kernel would also use this reply for the caller of a pending GETATTR.
-// The lookup of a file precedes that caller's GETATTR, so this concerns only directories.
+// A permission check or a lookup has just fetched the attributes, but a path reaches the root
+// without either.
 void handle_acl_query(fuse_req_t request, fuse_ino_t node_id, const char* name,
                       size_t buffer_size) {
   MountContext& context = KernelSession::get_context(request);
   const MountNode& node = *context.nodes.get_node(node_id);
-  const bool may_be_stale =
-      node_id == FUSE_ROOT_ID || (S_ISDIR(node.mode) && node.pending_fetch_count > 0);
-  if (may_be_stale && !context.attribute_refresher.is_own_thread(fuse_req_ctx(request)->pid)) {
+  if (node_id == FUSE_ROOT_ID &&
+      !context.attribute_refresher.is_own_thread(fuse_req_ctx(request)->pid)) {
     return dispatch_request<fetch_acl>(request, node_id, name, buffer_size);
   }
   reply_with_acl(request, node.kernel_attributes.get_latest(), name, buffer_size);

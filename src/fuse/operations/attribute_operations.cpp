@@ -1,5 +1,4 @@
 // Requests on the attributes and extended attributes of an inode, and statfs.
-#include <absl/cleanup/cleanup.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
@@ -72,8 +71,6 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   }
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
-  ++node.pending_fetch_count;
-  const absl::Cleanup end_fetch = [&] { --node.pending_fetch_count; };
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
   if (attributes && attributes->is_frozen && attributes->link_count == 0) {
     // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.

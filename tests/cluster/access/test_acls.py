@@ -1,5 +1,6 @@
 """POSIX ACLs on two mounts. A local file system is the oracle."""
 
+import contextlib
 import errno
 import os
 import random
@@ -7,11 +8,13 @@ import stat
 import struct
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
 
-from mount_support import FORK_CONTEXT, expect_errno, join_processes, start_process
+from known_issue import KnownIssue, check_known_issue
+from mount_support import FORK_CONTEXT, expect_errno, join_processes, open_descriptor, start_process
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -208,28 +211,72 @@ def test_copies_and_snapshots_keep_and_enforce_acls(
         os.removexattr(directory / "restored", ACCESS_ACL)
 
 
-@pytest.mark.parametrize("name", [".", "file"])
-def test_change_applies_at_once_on_a_mount_with_concurrent_checks(shared_directories, name):
-    changed_path = shared_directories[0] / name
-    shared_directories[0].chmod(0o755)
-    changed_path.touch()
+@contextlib.contextmanager
+def query_acl_concurrently(path):
+    """Yield a function that checks the read access of uid 1001, without a lookup of path."""
     stop_event = FORK_CONTEXT.Event()
 
-    def repeat_checks():
-        os.chdir(shared_directories[1])
-        switch_user(1002)
+    def repeat_queries():
         while not stop_event.is_set():
-            os.access(name, os.R_OK)
+            os.getxattr(descriptor, ACCESS_ACL)
 
-    processes = [start_process(repeat_checks) for _ in range(3)]
-    try:
-        for is_granted in [True, False] * 40:
-            os.setxattr(changed_path, ACCESS_ACL, make_acl(7 * is_granted, other_permissions=5))
-            actual = call_as_user(1001, shared_directories[1], lambda: os.access(name, os.R_OK))
-            assert actual == is_granted
-    finally:
-        stop_event.set()
-        join_processes(*processes)
+    def is_readable():
+        return call_as_user(1001, "/", lambda: os.access(f"/proc/self/fd/{descriptor}", os.R_OK))
+
+    with open_descriptor(path, os.O_RDONLY if path.is_dir() else os.O_WRONLY) as descriptor:
+        process = start_process(repeat_queries)
+        try:
+            yield is_readable
+        finally:
+            stop_event.set()
+            join_processes(process)
+
+
+@pytest.mark.parametrize("name", [".", "file"])
+def test_change_applies_at_once_on_a_mount_with_concurrent_queries(shared_directories, name):
+    changed_path = shared_directories[0] / name
+    changed_path.touch()
+    os.setxattr(changed_path, ACCESS_ACL, make_acl(0))
+    with query_acl_concurrently(shared_directories[1] / name) as is_readable:
+        for is_granted in [True, False] * 20:
+            os.setxattr(changed_path, ACCESS_ACL, make_acl(7 * is_granted))
+            assert is_readable() == is_granted
+
+
+def test_published_directory_does_not_keep_its_earlier_acl(shared_cluster, shared_directories):
+    os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(7))
+    with query_acl_concurrently(shared_directories[1]) as is_readable:
+        assert is_readable() is True
+        os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(0, other_permissions=1))
+        shared_cluster.run_command("publish", "--yes", f"/{shared_directories[0].name}")
+        time.sleep(1.2)  # The partition grants no read lease in the second after a conflict.
+        is_readable()  # See stale-acl-by-descriptor.
+        assert is_readable() is False
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="stale-acl-by-descriptor")
+def test_descriptor_returns_the_acl_that_another_mount_has_set(shared_directories):
+    (shared_directories[0] / "file").touch()
+    os.setxattr(shared_directories[0] / "file", ACCESS_ACL, make_acl(7))
+    with open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as descriptor:
+        assert os.getxattr(descriptor, ACCESS_ACL) == make_acl(7)
+        os.setxattr(shared_directories[0] / "file", ACCESS_ACL, make_acl(0))
+        acl_before_fstat = os.getxattr(descriptor, ACCESS_ACL)
+        os.fstat(descriptor)
+        assert os.getxattr(descriptor, ACCESS_ACL) == make_acl(0)
+    check_known_issue(acl_before_fstat == make_acl(0), "fgetxattr returned the replaced ACL")
+
+
+def test_umask_applies_but_acls_and_credentials_wait_for_the_finalization(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, settings={"max_feature_version": 1})
+    path = cluster.mounts[0] / "file"
+    subprocess.run(["touch", path], umask=0o027, check=True)
+    subprocess.run(["cp", "-p", path, path.with_name("copy")], check=True)
+    assert stat.S_IMODE(path.with_name("copy").stat().st_mode) == 0o640
+    with expect_errno(errno.EOPNOTSUPP):
+        os.setxattr(path, ACCESS_ACL, make_acl(7))
+    result = cluster.run_command("credential", "create", "name", tmp_path / "key", check=False)
+    assert "not_supported" in result.stderr
 
 
 def test_acl_beyond_32_entries_is_refused(shared_directories):

@@ -129,6 +129,21 @@ def test_root_squash_refuses_changes_by_root_only(shared_cluster):
         assert path.read_text() == "data"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_takeover_replaces_the_key_of_a_mount_with_open_files(shared_cluster):
+    volume = create_volume(shared_cluster)
+    with (mount_with_credential(shared_cluster, "--volume", volume, name=volume) as root,
+          open_descriptor(root / "file", os.O_WRONLY | os.O_APPEND) as descriptor):
+        os.write(descriptor, b" old")
+        shared_cluster.run_command(
+            "mount", "--takeover", root, "--pid-file", root.with_suffix(".pid"),
+            "--log-file", shared_cluster.directory / "log" / f"{root.name}.log",
+            "--config", create_credential(shared_cluster, "--volume", volume))
+        shared_cluster.run_command("credential", "revoke", volume)
+        os.write(descriptor, b" new")
+        assert (root / "file").read_text() == f"{volume} old new"
+
+
 def test_failed_creation_leaves_no_key_and_no_credential(shared_cluster, tmp_path):
     name = uuid.uuid4().hex
     create_credential(shared_cluster, "--read-only", "--volume", "/", name=name)

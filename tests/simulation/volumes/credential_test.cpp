@@ -152,6 +152,17 @@ TEST_F(CredentialTest, MutationsOutsideTheVolumesAreDenied) {
   expect_changes_denied(other_id, other_file);
 }
 
+TEST_F(CredentialTest, RelayedMutationKeepsItsCredential) {
+  connect_guest({{"/show"}});
+  for (int index = 0; index < cluster.get_node_count(); ++index) {
+    if (cluster.find_node(index)->get_node_id() ==
+        client->get_group_client().get_presumed_leader(get_inode_partition(other_file.inode_id))) {
+      simulator.block_both_directions("guest", cluster.get_host(index).get_name());
+    }
+  }
+  EXPECT_EQ(get_guest_error(guest->set_attributes(other_file, {.size = 0})), kDenied);
+}
+
 TEST_F(CredentialTest, QueriesOutsideTheVolumesAreDenied) {
   connect_guest({{"/show"}});
   EXPECT_EQ(get_guest_error(guest->look_up_entry(other_id, "file")), kDenied);
