@@ -6,7 +6,8 @@
 
 **Cause.** A new leader starts a step again, and the command gives up after 30 s without deleted or rewritten data.
 
-**Not fixed.** That limit is what [makes the command end](../decisions/proof-before-deletion.md#gc-run-could-repeat-a-step-for-ever) under constant leader changes. A step would have to continue on the next leader,
-which needs replicated progress. Nothing is lost, and the command can be repeated.
+**Partial fix.** An election restarts that timeout, at most 10 times per step, so the command [still ends](../decisions/proof-before-deletion.md#gc-run-could-repeat-a-step-for-ever).
+The first analysis asked for replicated progress. Hints, mark requests and swaps are replicated already; only the counts of a deposed leader are lost.
+A limit of 100 would have covered the symptom, but the command then exceeds the 3 minutes of `RunEndsWhileLeadersChangeFasterThanAStepTakes`.
 
-**Test.** `StepRetryTest.LongStepOutlastsTwoLeaderChanges`, expected to fail.
+**Tests.** `StepRetryTest.LongStepOutlastsLeaderChanges` and `ReclamationTest.RunOutlastsAMinuteOfElections`.

@@ -103,7 +103,8 @@ class ReclamationRun {
           if (std::exchange(is_retry, true)) report_progress_(definition.activity);
           return attempt_step(definition, partition_id);
         },
-        [&] { return summary_.deleted_segment_count + summary_.rewritten_bytes; });
+        [&] { return summary_.deleted_segment_count + summary_.rewritten_bytes; },
+        [&] { return group_client_.get_leadership(partition_id).term; });
   }
 
   Task<Result<void>> attempt_step(StepDefinition definition, PartitionId partition_id) {

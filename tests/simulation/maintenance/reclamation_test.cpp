@@ -372,6 +372,31 @@ TEST_F(ReclamationTest, RunEndsWhileLeadersChangeFasterThanAStepTakes) {
   EXPECT_TRUE(result.has_value());
 }
 
+TEST_F(ReclamationTest, RunOutlastsAMinuteOfElections) {
+  options_.node.controller.down_timeout = 10min;
+  options_.partition_count = 1;
+  start_cluster(14);
+  // The survey of the storage nodes, and then each deletion step, waits for this node.
+  cluster_->get_host(kMetadataNodeCount).set_paused(true);
+  bool is_deleting = false;
+  const auto record_activity = [&](std::string_view activity) {
+    is_deleting = activity == "deleting segments";
+  };
+  std::optional<Result<ReclamationSummary>> result;
+  TaskScope scope(administrator_->get_runtime());
+  scope.spawn(detail::store_result(
+      quorumfs::run_reclamation(*group_client_, get_view(), record_activity), result));
+  ASSERT_TRUE(simulator_.run_until([&] { return is_deleting; }, 2min));
+  for (int election_count = 0; election_count < 8; ++election_count) {
+    simulator_.run_for(7s);
+    const std::vector<int> leader_indexes{get_leader_index(0)};
+    crash_nodes(leader_indexes);
+    start_nodes(leader_indexes);
+  }
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }, 3min));
+  EXPECT_TRUE(is_ok(*result));
+}
+
 TEST_F(ReclamationTest, RepeatedCompactionStepIgnoresSegmentsOfLaterEpochs) {
   shorten_reclamation_delays();
   options_.node.maintenance.is_reclamation_enabled = false;

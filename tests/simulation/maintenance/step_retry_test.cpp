@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "simulation/simulator.h"
-#include "support/known_issue.h"
 #include "support/result_assertions.h"
 
 namespace quorumfs {
@@ -19,7 +18,8 @@ Result<void> run_progressing_step(uint64_t failure_count) {
     if (++attempt_count > failure_count) co_return Result<void>();
     co_return make_error(ErrorCode::kOverloaded, "attempt {} failed", attempt_count);
   };
-  return simulator.run_task(host, retry_step(attempt_step, [&] { return attempt_count; }));
+  return simulator.run_task(
+      host, retry_step(attempt_step, [&] { return attempt_count; }, [] { return 1; }));
 }
 
 TEST(StepRetryTest, ProgressExtendsTheTimeout) { EXPECT_TRUE(is_ok(run_progressing_step(8))); }
@@ -28,18 +28,27 @@ TEST(StepRetryTest, StepThatAlwaysProgressesAndFailsEnds) {
   EXPECT_TRUE(is_error(run_progressing_step(20), ErrorCode::kOverloaded));
 }
 
-TEST(StepRetryTest, LongStepOutlastsTwoLeaderChanges) {
+// Runs a step whose attempts take a minute, report no progress, and lose `change_count` leaders.
+Result<void> run_step_with_leader_changes(uint64_t change_count) {
   Simulator simulator(1);
   SimulatedHost& host = simulator.get_host("administrator");
-  int attempt_count = 0;
+  uint64_t attempt_count = 0;
   const auto attempt_step = [&]() -> Task<Result<void>> {
     co_await host.sleep_for(1min);
-    if (++attempt_count > 2) co_return Result<void>();
+    if (++attempt_count > change_count) co_return Result<void>();
     co_return make_error(ErrorCode::kUnavailable, "the leader changed during the step");
   };
-  const Result<void> result = simulator.run_task(host, retry_step(attempt_step, [] { return 0; }));
-  check_known_issue(result.has_value(), "repeated leader changes fail `gc run`",
-                    is_ok(result).message());
+  return simulator.run_task(
+      host, retry_step(attempt_step, [] { return 0; }, [&] { return attempt_count; }));
+}
+
+TEST(StepRetryTest, LongStepOutlastsLeaderChanges) {
+  EXPECT_TRUE(is_ok(run_step_with_leader_changes(2)));
+  EXPECT_TRUE(is_ok(run_step_with_leader_changes(10)));
+}
+
+TEST(StepRetryTest, StepWhoseLeaderAlwaysChangesEnds) {
+  EXPECT_TRUE(is_error(run_step_with_leader_changes(11), ErrorCode::kUnavailable));
 }
 
 }  // namespace
