@@ -329,6 +329,8 @@ rocksdb::Options create_rocksdb_options() {
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
+  // The last level has 90% of the records, which this makes 30% smaller.
+  options.bottommost_compression = rocksdb::kZSTD;
   options.write_buffer_size = kMemtableBytes;
   options.write_buffer_manager = get_shared_memory().write_buffer_manager;
   options.max_write_buffer_number = 4;

@@ -4,6 +4,7 @@
 #include "maintenance/partition_calls.h"
 #include "maintenance/reclamation/compaction_policy.h"
 #include "maintenance/reclamation/swap_confirmation.h"
+#include "metadata/proposal.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -16,6 +17,11 @@ constexpr size_t kMaxFilesPerPass = 1 << 18;
 constexpr uint64_t kHotFileExtentCount = 4096;
 // The results of earlier merges just before the hinted range are merged again once they are many.
 constexpr uint64_t kLookBackBytes = 1 << 20;
+constexpr Feature kMergeCursorFeature{"the merging of aged files", 2};
+
+Duration get_idle_time(const LeaderContext& context, const proto::InodeAttributes& attributes) {
+  return Duration(std::abs(context.runtime.get_wall_time_ns() - attributes.ctime_ns()));
+}
 
 Task<Result<proto::HintList>> list_file_hints(const LeaderContext& context,
                                               InodeId start_inode_id) {
@@ -78,7 +84,6 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
                           co_await query_partition(context.group_client, context.get_partition_id(),
                                                    kGetAttributes, std::move(request)));
-  const int64_t wall_time_ns = context.runtime.get_wall_time_ns();
   std::map<InodeId, uint64_t> merged_counts;
   bool has_started = false;
   for (int i = 0; i < std::min(hints.files_size(), response.attributes_size()); ++i) {
@@ -86,8 +91,8 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
     const proto::InodeAttributes& attributes = response.attributes(i);
     // A file without links is dead, or retained only until its readers close it.
     if (attributes.link_count() == 0) continue;
-    const Duration idle_time(std::abs(wall_time_ns - attributes.ctime_ns()));
-    const bool is_hot = !is_urgent && idle_time < context.options.compaction_delay;
+    const bool is_hot =
+        !is_urgent && get_idle_time(context, attributes) < context.options.compaction_delay;
     if (is_hot && hint.small_extent_count() < kHotFileExtentCount) continue;
     // While a voter lacks earlier swaps, further ones would only take space.
     if (!std::exchange(has_started, true)) {
@@ -104,6 +109,42 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
   co_return co_await clear_unchanged_hints(context, merged_counts);
 }
 
+// Inode ids ascend with the time of creation, so an inode that has been idle for the minimum age
+// proves the age of all its predecessors.
+void remove_young_inodes(const LeaderContext& context, proto::ScanInodesResponse& page) {
+  while (!page.inodes().empty() &&
+         get_idle_time(context, *page.inodes().rbegin()) < context.options.sweep_period / 2) {
+    page.mutable_inodes()->RemoveLast();
+  }
+}
+
+// Returns a hint for each idle file that may have a run to merge.
+std::vector<proto::FileHint> select_mergeable_files(const LeaderContext& context,
+                                                    const proto::ScanInodesResponse& page) {
+  std::set<InodeId> selected_ids(page.omitted_inode_ids().begin(), page.omitted_inode_ids().end());
+  std::map<InodeId, MergePlanner> planners;
+  for (const proto::FileExtent& extent : page.extents()) {
+    MergePlanner& planner = planners.try_emplace(extent.inode_id(), false).first->second;
+    if (!planner.add_extent(FileExtent::from_proto(extent.extent())).empty())
+      selected_ids.insert(extent.inode_id());
+  }
+  for (auto& [inode_id, planner] : planners) {
+    if (!planner.finish_run().empty()) selected_ids.insert(inode_id);
+  }
+  std::vector<proto::FileHint> hints;
+  for (const proto::InodeAttributes& inode : page.inodes()) {
+    if (!selected_ids.contains(inode.inode_id()) || inode.link_count() == 0 ||
+        get_idle_time(context, inode) < context.options.compaction_delay) {
+      continue;
+    }
+    proto::FileHint& hint = hints.emplace_back();
+    hint.set_inode_id(inode.inode_id());
+    hint.set_generation(inode.generation());
+    hint.set_end(inode.size());
+  }
+  return hints;
+}
+
 }  // namespace
 
 Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRewriter& rewriter,
@@ -118,6 +159,35 @@ Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRe
   }
   for (const proto::HintList& hints : pages) {
     QFS_CO_RETURN_IF_ERROR(co_await merge_hinted_files(context, rewriter, hints, is_urgent));
+  }
+  co_return Result<void>();
+}
+
+Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter& rewriter) {
+  const PartitionId partition_id = context.get_partition_id();
+  while (context.partition.get_tables().has_feature(kMergeCursorFeature)) {
+    const proto::PartitionHeader& header = context.partition.get_tables().header;
+    if (header.merge_cursor() > make_inode_id(partition_id, header.next_inode_counter() - 1)) break;
+    proto::ScanInodesRequest request;
+    request.set_start_inode_id(header.merge_cursor());
+    QFS_CO_ASSIGN_OR_RETURN(
+        proto::ScanInodesResponse page,
+        co_await query_partition(context.group_client, partition_id, kScanInodes, request));
+    remove_young_inodes(context, page);
+    if (page.inodes().empty()) break;
+    const std::vector<proto::FileHint> hints = select_mergeable_files(context, page);
+    if (!hints.empty()) {
+      QFS_CO_RETURN_IF_ERROR(co_await confirm_swaps(context.group_client, partition_id));
+    }
+    for (const proto::FileHint& hint : hints) {
+      QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, /*is_hot=*/false));
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+    proto::PartitionCommand command;
+    command.set_raise_merge_cursor(page.inodes().rbegin()->inode_id() + 1);
+    QFS_CO_RETURN_IF_ERROR(co_await propose_command(
+        context.replica, std::move(command), context.runtime.get_time() + kPartitionCallTimeout,
+        Priority::kBackground));
   }
   co_return Result<void>();
 }

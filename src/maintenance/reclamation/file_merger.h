@@ -10,4 +10,8 @@ namespace quorumfs {
 Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRewriter& rewriter,
                                           bool is_urgent);
 
+// Does the same, once, for every other file that has existed for half of `sweep_period`. Scratch
+// files are deleted by then. See journal/decisions/merging-aged-files.md.
+Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter& rewriter);
+
 }  // namespace quorumfs

@@ -151,9 +151,16 @@ Task<void> Reclaimer::merge_periodically() {
   while (true) {
     if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/false)) continue;
     ExtentRewriter rewriter = create_throttled_rewriter();
+    const auto merge_files = [&]() -> Task<Result<void>> {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/false));
+      // The copies take space until their old segments are compacted and no backup retains them.
+      if (space_.is_space_low()) co_return {};
+      co_return co_await merge_aged_files(context_, rewriter);
+    };
     // The time is limited, because the cluster can become full meanwhile.
     const auto result = co_await run_with_deadline(
-        merge_fragmented_files(context_, rewriter, /*is_urgent=*/false),
+        merge_files(),
         context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
                                           3 * context_.options.reclamation_interval, 1min)));
     log_failure("merging", result.value_or(Result<void>()));
