@@ -7,6 +7,7 @@ An entry describes the code at the time of its writing. The manual in `docs/` de
 
 The options for a design, their measurements, and the choice.
 
+- [Adding partitions to a running cluster](decisions/adding-partitions.md)
 - [Replacing the overload heuristics](decisions/admission-control.md)
 - [Backfill: how debt is found, ordered and moved](decisions/backfill-scheduling.md)
 - [The priority of background work](decisions/background-priority.md)
@@ -28,6 +29,7 @@ The options for a design, their measurements, and the choice.
 - [The history checker](decisions/history-checker.md)
 - [Isolating a hung disk](decisions/hung-disks.md)
 - [Write-once trees, published trees and temporary files](decisions/immutable-trees.md)
+- [Incremental backups, and interrupted restores](decisions/incremental-backups.md)
 - [Pacing the storage journal](decisions/journal-pacing.md)
 - [Large transfers and small-file reads](decisions/large-transfers.md)
 - [The pipeline of a large write](decisions/large-write-pipeline.md)
@@ -35,6 +37,7 @@ The options for a design, their measurements, and the choice.
 - [Removal of write leases and of read leases on files](decisions/lease-removal.md)
 - [Checking locks in the log](decisions/lock-fencing.md)
 - [Two rules for mapped pages](decisions/mapped-pages.md)
+- [The stored size of metadata](decisions/merging-aged-files.md)
 - [What a metadata backup must contain, and what a restore must undo](decisions/metadata-backup.md)
 - [Cache misses off the Raft loop](decisions/metadata-cache-misses.md)
 - [An extent map with bounded work per command](decisions/metadata-extent-map.md)

@@ -32,9 +32,10 @@ ReplicaSnapshot::ReplicaSnapshot(AdminContext& cluster, Peer peer, GroupId group
                                  Contents contents)
     : cluster_(cluster), peer_(std::move(peer)), group_id_(group_id), contents_(contents) {}
 
-Task<Result<void>> ReplicaSnapshot::read_next_page() {
+Task<Result<void>> ReplicaSnapshot::read_next_page() { return read_limited_page({}); }
+
+Task<Result<void>> ReplicaSnapshot::read_limited_page(proto::ReadSnapshotRequest request) {
   const bool is_first_page = page_.snapshot_id() == 0;
-  proto::ReadSnapshotRequest request;
   request.set_group_id(group_id_);
   request.set_snapshot_id(page_.snapshot_id());
   request.set_start_key(page_.next_key());

@@ -22,6 +22,8 @@ class ReplicaSnapshot {
 
   // The first call creates the snapshot, which has every committed command.
   Task<Result<void>> read_next_page();
+  // `request` has only an end_key and a known_records_hash.
+  Task<Result<void>> read_limited_page(proto::ReadSnapshotRequest request);
   Task<Result<void>> read_remaining_pages();
   // Otherwise the node keeps the snapshot until it expires.
   Task<Result<void>> release_snapshot();

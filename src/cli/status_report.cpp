@@ -202,6 +202,9 @@ std::vector<std::string> list_problems(const Json& report) {
   if (report["are_partitions_suspended"]) {
     problems.emplace_back("a restore is running, or was interrupted and must be repeated");
   }
+  if (const uint32_t pending_count = report["pending_partition_count"]; pending_count > 0) {
+    problems.push_back(fmt::format("the addition of {} partitions is unfinished", pending_count));
+  }
   for (const Json& node : report["nodes"]) {
     const std::string name = node["name"];
     if (node["state"] != "up") {
@@ -326,6 +329,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"cluster_version", get_cluster_version(*map)},
       {"epoch", map->epoch()},
       {"are_partitions_suspended", map->are_partitions_suspended()},
+      {"pending_partition_count", map->partition_addition().pending_count()},
       {"backup_retention_seconds", map->backup_retention().duration_seconds()},
       {"maintenance", nullptr},
       {"is_healthy", nullptr},

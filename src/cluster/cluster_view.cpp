@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/map_records.h"
+
 namespace quorumfs {
 
 FeatureVersion get_cluster_version(const proto::ClusterMap& map) {
@@ -28,10 +30,7 @@ const proto::NodeRecord* ClusterView::find_node(NodeId node_id) const {
 }
 
 const proto::GroupRecord* ClusterView::find_group(GroupId group_id) const {
-  const uint32_t index = group_id == kControllerGroupId ? map_->groups_size() - 1 : group_id;
-  if (index >= static_cast<uint32_t>(map_->groups_size())) return nullptr;
-  const proto::GroupRecord& group = map_->groups(index);
-  return group.group_id() == group_id ? &group : nullptr;
+  return find_group_record(*map_, group_id);
 }
 
 std::optional<Peer> ClusterView::find_peer(NodeId node_id) const {

@@ -33,12 +33,26 @@ void erase_node_record(proto::ClusterMap& map, NodeId node_id) {
   map.mutable_nodes()->DeleteSubrange(find_insertion_index(map, node_id), 1);
 }
 
+const proto::GroupRecord* find_group_record(const proto::ClusterMap& map, GroupId group_id) {
+  const uint32_t index = group_id == kControllerGroupId ? map.groups_size() - 1 : group_id;
+  if (index >= static_cast<uint32_t>(map.groups_size())) return nullptr;
+  const proto::GroupRecord& group = map.groups(index);
+  return group.group_id() == group_id ? &group : nullptr;
+}
+
 bool replace_group_record(proto::ClusterMap& map, proto::GroupRecord group) {
   const auto found =
       std::ranges::find(*map.mutable_groups(), group.group_id(), &proto::GroupRecord::group_id);
   if (found == map.mutable_groups()->end()) return false;
   *found = std::move(group);
   return true;
+}
+
+void append_partition_record(proto::ClusterMap& map, proto::GroupRecord group) {
+  *map.add_groups() = std::move(group);
+  // The controller stays last.
+  map.mutable_groups()->SwapElements(map.groups_size() - 2, map.groups_size() - 1);
+  map.set_partition_count(map.partition_count() + 1);
 }
 
 std::vector<proto::NodeRecord> sort_nodes_by_name(const proto::ClusterMap& map) {

@@ -14,8 +14,12 @@ const proto::NodeRecord* find_node_record(const proto::ClusterMap& map, NodeId n
 // Replaces the record with the same node_id, or inserts `node` in order.
 void put_node_record(proto::ClusterMap& map, proto::NodeRecord node);
 void erase_node_record(proto::ClusterMap& map, NodeId node_id);
+// Returns null if `map` has no such group.
+const proto::GroupRecord* find_group_record(const proto::ClusterMap& map, GroupId group_id);
 // Returns false if `map` has no record with the same group_id.
 bool replace_group_record(proto::ClusterMap& map, proto::GroupRecord group);
+// Requires that the group_id equals the partition_count of `map`.
+void append_partition_record(proto::ClusterMap& map, proto::GroupRecord group);
 
 // Orders "node.2" before "node.10".
 std::vector<proto::NodeRecord> sort_nodes_by_name(const proto::ClusterMap& map);

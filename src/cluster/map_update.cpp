@@ -64,6 +64,7 @@ proto::ClusterMapUpdate create_map_update(const proto::ClusterMap& map, uint64_t
   proto::ClusterMap& delta = *update.mutable_map() = copy_header_fields(map);
   if (known_version >= map.version()) {
     delta.clear_backup_retention();
+    delta.clear_suspension_owner();
     delta.clear_banned_node_ids();
     return update;
   }
@@ -112,6 +113,10 @@ Result<void> validate_map(const proto::ClusterMap& map) {
       static_cast<uint32_t>(map.groups_size()) != partition_count + 1) {
     return make_error(ErrorCode::kProtocolError, "map has partition_count={} and {} groups",
                       partition_count, map.groups_size());
+  }
+  if (map.partition_addition().pending_count() >= partition_count) {
+    return make_error(ErrorCode::kProtocolError, "map has partition_count={} and pending_count={}",
+                      partition_count, map.partition_addition().pending_count());
   }
   for (uint32_t index = 0; index <= partition_count; ++index) {
     const proto::GroupRecord& group = map.groups(static_cast<int>(index));

@@ -89,6 +89,14 @@ bool Controller::apply_change(proto::MapChange& change) {
     group.set_modified_version(map_.version());
     replace_group_record(map_, std::move(group));
   }
+  for (proto::GroupRecord& group : *change.mutable_added_groups()) {
+    group.set_modified_version(map_.version());
+    append_partition_record(map_, std::move(group));
+    map_.set_oldest_delta_base_version(map_.version());
+  }
+  if (change.has_partition_addition()) {
+    *map_.mutable_partition_addition() = change.partition_addition();
+  }
   if (const NodeId node_id = change.removed_node_id(); node_id != 0) {
     monitor_.forget_node(map_, node_id);
     erase_node_record(map_, node_id);

@@ -7,6 +7,7 @@
 #include "controller/joining_node_probe.h"
 #include "controller/maintenance_planning.h"
 #include "controller/node_administration.h"
+#include "controller/partition_planning.h"
 #include "controller/replica_mover.h"
 #include "controller/replica_placement.h"
 #include "controller/retention_planning.h"
@@ -212,6 +213,8 @@ void ControllerService::register_with(GroupHost& group_host, CloneDetector& clon
   group_host.register_handler<Controller>(
       kRevokeCredential,
       &handle_map_request<plan_credential_revocation, proto::RevokeCredentialRequest>);
+  group_host.register_handler<Controller>(
+      kAddPartitions, &handle_map_request<plan_partition_addition, proto::AddPartitionsRequest>);
   group_host.register_handler<Controller>(
       kRemoveNode,
       [this](Replica& replica, Controller& controller, auto request, RequestContext context) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/map_records.h"
+#include "cluster/partition_counts.h"
 #include "controller/replica_placement.h"
 #include "io/runtime/task_scope.h"
 #include "protocol/replication_methods.h"
@@ -53,8 +54,10 @@ std::optional<proto::GroupRecord> plan_correction(const proto::ClusterMap& map,
 }
 
 // A restore has staged records on a member of each partition, which must keep its replica.
-bool is_group_suspended(const proto::ClusterMap& map, int group_index) {
-  return map.are_partitions_suspended() && map.groups(group_index).group_id() != kControllerGroupId;
+// PartitionAdder promotes the members of a starting group.
+bool is_group_suspended(const proto::ClusterMap& map, GroupId group_id) {
+  return (map.are_partitions_suspended() && group_id != kControllerGroupId) ||
+         is_group_starting(map, group_id);
 }
 
 class ReplicaMover {
@@ -80,13 +83,11 @@ class ReplicaMover {
       }
       if (!blocked_group_ids_.empty()) co_await replace_down_members(options);
       const auto& groups = controller_.get_map().groups();
-      for (int index = 0; index < groups.size(); ++index) {
-        if (has_replica_move(groups[index]) || is_audit_outdated(index)) {
-          start_step(index);
-        }
+      for (const proto::GroupRecord& group : groups) {
+        if (has_replica_move(group) || is_audit_outdated(group)) start_step(group);
       }
       if (runtime_.get_time() >= next_audit_time && !groups.empty()) {
-        start_step(audit_count++ % groups.size());
+        start_step(groups[static_cast<int>(audit_count++ % groups.size())]);
         next_audit_time = runtime_.get_time() + kAuditInterval;
       }
     }
@@ -96,16 +97,15 @@ class ReplicaMover {
   Deadline get_deadline() const { return runtime_.get_time() + kRequestTimeout; }
 
   // A group needs its voters at once, even if the command that started its lineage was interrupted.
-  bool is_audit_outdated(int group_index) {
+  bool is_audit_outdated(const proto::GroupRecord& group) {
     const proto::ClusterMap& map = controller_.get_map();
-    const Audit& audit = audits_[group_index];
-    return map.groups(group_index).lineage() != audit.lineage ||
+    const Audit& audit = audits_[group.group_id()];
+    return group.lineage() != audit.lineage ||
            std::ranges::any_of(audit.unpromoted_ids, std::bind_front(is_node_up, std::cref(map)));
   }
 
-  void record_audit(int group_index, const proto::GroupRecord& group,
-                    const Membership& membership) {
-    Audit& audit = audits_[group_index] = {group.lineage()};
+  void record_audit(const proto::GroupRecord& group, const Membership& membership) {
+    Audit& audit = audits_[group.group_id()] = {group.lineage()};
     for (const NodeId node_id : group.member_ids()) {
       if (std::ranges::count(membership.voter_ids(), node_id) == 0)
         audit.unpromoted_ids.push_back(node_id);
@@ -126,14 +126,13 @@ class ReplicaMover {
         get_deadline());
   }
 
-  void start_step(int group_index) {
-    if (is_group_suspended(controller_.get_map(), group_index)) return;
-    if (busy_indexes_.insert(group_index).second) scope_.spawn(run_step(group_index));
+  void start_step(const proto::GroupRecord& group) {
+    if (is_group_suspended(controller_.get_map(), group.group_id())) return;
+    if (busy_group_ids_.insert(group.group_id()).second) scope_.spawn(run_step(group));
   }
 
   // Advances the group's move by one request. Without a move, the request only reads.
-  Task<void> run_step(int group_index) {
-    const proto::GroupRecord group = controller_.get_map().groups(group_index);
+  Task<void> run_step(proto::GroupRecord group) {
     proto::ReplaceVoterRequest request;
     request.set_added_node_id(group.joining_node_id());
     request.set_removed_node_id(group.leaving_node_id());
@@ -147,12 +146,13 @@ class ReplicaMover {
               ? complete_replica_move(group)
               : plan_correction(controller_.get_map(), group, response->membership());
       if (!updated && needs_voters) blocked_group_ids_.insert(group.group_id());
-      if (!updated && !needs_voters) record_audit(group_index, group, response->membership());
+      if (!updated && !needs_voters) record_audit(group, response->membership());
       // After a failure the next step repeats the request.
       std::ignore = co_await controller_.change_map(
           [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
-            if (updated && !is_group_suspended(map, group_index) &&
-                map.groups(group_index).modified_version() == group.modified_version()) {
+            if (updated && !is_group_suspended(map, group.group_id()) &&
+                find_group_record(map, group.group_id())->modified_version() ==
+                    group.modified_version()) {
               *change.add_groups() = *updated;
             }
             return {};
@@ -163,15 +163,14 @@ class ReplicaMover {
       if (node != nullptr && node->state() == proto::NODE_STATE_DOWN)
         blocked_group_ids_.insert(group.group_id());
     }
-    busy_indexes_.erase(group_index);
+    busy_group_ids_.erase(group.group_id());
   }
 
   Runtime& runtime_ = Runtime::get_current();
   Controller& controller_;
   GroupClient& group_client_;
-  std::set<int> busy_indexes_;
-  // By group index.
-  std::map<int, Audit> audits_;
+  std::set<GroupId> busy_group_ids_;
+  std::map<GroupId, Audit> audits_;
   // Groups below kMinWritableVoterCount that gain no voter until a down member is replaced.
   std::set<GroupId> blocked_group_ids_;
   TaskScope scope_;

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "cluster/map_records.h"
+#include "cluster/partition_counts.h"
 #include "common/stripe_geometry.h"
 #include "controller/node_monitor.h"
 
@@ -74,9 +75,10 @@ class ReplicaPlanner {
 
   void add_founders(proto::GroupRecord& group) {
     while (group.member_ids_size() < kVoterCount) {
-      const NodeId node_id = choose_target(group, 0)->node_id();
-      group.add_member_ids(node_id);
-      ++replica_counts_[node_id];
+      const proto::NodeRecord* node = choose_target(group, 0);
+      if (node == nullptr) break;
+      group.add_member_ids(node->node_id());
+      ++replica_counts_[node->node_id()];
     }
     // Callers that try the members in order then do not meet the same node first in every group.
     std::ranges::sort(*group.mutable_member_ids(), {}, [&](NodeId node_id) {
@@ -261,6 +263,21 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
   return map;
 }
 
+std::vector<proto::GroupRecord> assign_founders(const proto::ClusterMap& map,
+                                                std::vector<proto::GroupRecord> groups) {
+  ReplicaPlanner planner(map);
+  for (proto::GroupRecord& group : groups) {
+    proto::GroupRecord updated = group;
+    updated.clear_member_ids();
+    for (const NodeId node_id : group.member_ids()) {
+      if (can_keep_replica(find_node_record(map, node_id))) updated.add_member_ids(node_id);
+    }
+    planner.add_founders(updated);
+    if (updated.member_ids_size() == kVoterCount) group = std::move(updated);
+  }
+  return groups;
+}
+
 std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
                                                    const ControllerOptions& options,
                                                    const std::set<NodeId>& unreachable_node_ids) {
@@ -269,6 +286,7 @@ std::vector<proto::GroupRecord> plan_replica_moves(const proto::ClusterMap& map,
   std::multimap<int, const proto::GroupRecord*> idle_groups;
   uint32_t move_count = 0;
   for (const proto::GroupRecord& group : map.groups()) {
+    if (is_group_starting(map, group.group_id())) continue;
     if (!has_replica_move(group)) {
       idle_groups.emplace(planner.count_working_members(group), &group);
       continue;

@@ -21,6 +21,11 @@ Result<proto::ClusterMap> create_initial_map(uint64_t cluster_id,
                                              std::vector<proto::NodeRecord> nodes,
                                              uint32_t partition_count);
 
+// Returns `groups`, which have no replicas with data, with nine members each where possible.
+// Members that cannot keep a replica are replaced.
+std::vector<proto::GroupRecord> assign_founders(const proto::ClusterMap& map,
+                                                std::vector<proto::GroupRecord> groups);
+
 // Returns the group records that start or abandon a change of voters. Replicas leave dead, removed
 // and draining nodes first, the groups with the fewest working members before others. After that,
 // and only while all members of a group are up, one moves off a slow node or to improve the spread.

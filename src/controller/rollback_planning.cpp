@@ -1,5 +1,6 @@
 #include "controller/rollback_planning.h"
 
+#include "cluster/partition_counts.h"
 #include "controller/retention_planning.h"
 #include "replication/lineage.h"
 
@@ -39,6 +40,10 @@ Result<void> plan_recovery(const proto::ClusterMap& map,
                       "partition {} too",
                       partition_id);
   }
+  if (is_group_starting(map, partition_id)) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "partition {} is being added, and the controller starts it", partition_id);
+  }
   if (map.groups(static_cast<int>(partition_id)).modified_version() != request.expected_version()) {
     return make_error(ErrorCode::kConflict,
                       "the members or the lineage of partition {} changed during the command",
@@ -62,6 +67,11 @@ Result<void> plan_suspension(const proto::ClusterMap& map,
     return make_error(ErrorCode::kConflict, "restore_id={:016x} does not own the suspension",
                       request.restore_id());
   }
+  if (request.restored_map_version() != 0 && !map.are_partitions_suspended()) {
+    return make_error(ErrorCode::kConflict,
+                      "the controller has ended restore_id={:016x}, because its command was silent",
+                      request.restore_id());
+  }
   // A repetition of a request that has applied.
   if (!takes_ownership && !map.are_partitions_suspended()) return {};
   if (request.is_cancellation() && !is_old_state_intact) {
@@ -73,6 +83,7 @@ Result<void> plan_suspension(const proto::ClusterMap& map,
                                                              is_old_state_intact);
   if (request.is_suspended()) plan_rollback(map, change);
   if (request.restored_map_version() != 0) {
+    *change.mutable_suspension_owner()->mutable_staged_imports() = request.staged_imports();
     plan_restoration(map, request.restored_backup_id(), request.restored_map_version(), change);
     for (PartitionId id = 0; id < map.partition_count(); ++id) plan_new_lineage(map, id, change);
     // The restore replaces the state that a repair has scanned, or would scan.

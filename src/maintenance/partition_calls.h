@@ -52,10 +52,14 @@ inline bool has_failed_partition(const std::set<PartitionId>& partition_ids,
       errors, [&](const auto& entry) { return partition_ids.contains(entry.first); });
 }
 
-inline std::set<PartitionId> list_all_partitions(const proto::ClusterMap& map) {
+inline std::set<PartitionId> list_first_partitions(uint32_t partition_count) {
   std::set<PartitionId> partition_ids;
-  for (PartitionId id = 0; id < map.partition_count(); ++id) partition_ids.insert(id);
+  for (PartitionId id = 0; id < partition_count; ++id) partition_ids.insert(id);
   return partition_ids;
+}
+
+inline std::set<PartitionId> list_all_partitions(const proto::ClusterMap& map) {
+  return list_first_partitions(map.partition_count());
 }
 
 // Runs `function(partition_id)`, which returns Task<Result<void>>, for `partition_ids` at once, and
@@ -76,12 +80,16 @@ Task<void> run_for_partitions(std::set<PartitionId> partition_ids, PartitionErro
 
 // Like run_for_partitions(). Returns the first error.
 template <typename Function>
-Task<Result<void>> run_for_all_partitions(const ClusterView& cluster_view, Function function) {
-  std::set<PartitionId> partition_ids = list_all_partitions(*cluster_view.get_map());
-  if (partition_ids.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
+Task<Result<void>> run_for_first_partitions(uint32_t partition_count, Function function) {
+  if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
   PartitionErrors errors;
-  co_await run_for_partitions(std::move(partition_ids), errors, std::move(function));
+  co_await run_for_partitions(list_first_partitions(partition_count), errors, std::move(function));
   co_return get_first_error(errors);
+}
+
+template <typename Function>
+Task<Result<void>> run_for_all_partitions(const ClusterView& cluster_view, Function function) {
+  return run_for_first_partitions(cluster_view.get_map()->partition_count(), std::move(function));
 }
 
 }  // namespace quorumfs

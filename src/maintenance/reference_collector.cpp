@@ -24,6 +24,7 @@ ReferenceCollector::ReferenceCollector(Runtime& runtime, GroupClient& group_clie
 
 Task<Result<std::vector<SegmentReferences>>> ReferenceCollector::collect_references(
     std::vector<SegmentId> segment_ids) {
+  QFS_CO_RETURN_IF_ERROR(check_map_covers_segments(*view_.get_map(), segment_ids));
   std::vector<Batcher::Future> futures;
   futures.reserve(segment_ids.size());
   for (const SegmentId segment_id : segment_ids) futures.push_back(submit_segment(segment_id));
@@ -36,6 +37,7 @@ Task<Result<std::vector<SegmentReferences>>> ReferenceCollector::collect_referen
 
 Task<Result<SegmentReferences>> ReferenceCollector::collect_segment_references(
     SegmentId segment_id) {
+  QFS_CO_RETURN_IF_ERROR(check_map_covers_segments(*view_.get_map(), {&segment_id, 1}));
   co_return co_await submit_segment(segment_id).take_answer();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "cluster/partition_counts.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -49,6 +50,17 @@ ReferenceQuery make_reference_query(const proto::SegmentRecord& record,
           has_valid_referring_partitions(record, map.rollback_epoch())
               ? std::set<PartitionId>(recorded_ids.begin(), recorded_ids.end())
               : list_all_partitions(map)};
+}
+
+Result<void> check_map_covers_segments(const proto::ClusterMap& map,
+                                       std::span<const SegmentId> segment_ids) {
+  for (const SegmentId segment_id : segment_ids) {
+    if (has_all_referring_partitions(map, segment_id)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "the cluster map of epoch {} is older than segment_id={:#x} of epoch {}",
+                      map.epoch(), segment_id, get_segment_epoch(segment_id));
+  }
+  return {};
 }
 
 Task<Result<void>> add_partition_references(GroupClient& group_client, PartitionId partition_id,
@@ -110,6 +122,7 @@ Task<Result<std::vector<SegmentReferences>>> collect_references(
     std::vector<SegmentId> segment_ids) {
   const std::set<PartitionId> partition_ids = list_all_partitions(*cluster_view.get_map());
   if (partition_ids.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
+  QFS_CO_RETURN_IF_ERROR(check_map_covers_segments(*cluster_view.get_map(), segment_ids));
   std::vector<ReferenceQuery> queries;
   queries.reserve(segment_ids.size());
   for (const SegmentId segment_id : segment_ids) queries.push_back({segment_id, partition_ids});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "common/range_set.h"
@@ -31,9 +32,14 @@ struct ReferenceQuery {
 
 // True if a mark has found the segment closed, and no partition has been rolled back since.
 bool has_valid_referring_partitions(const proto::SegmentRecord& record, Epoch rollback_epoch);
-// Returns a query of the partitions that may refer to the segment.
+// Returns a query of the partitions that may refer to the segment. It is complete if the segment
+// was below WatermarkCache::get_lowest_watermark() when `map` was current.
 ReferenceQuery make_reference_query(const proto::SegmentRecord& record,
                                     const proto::ClusterMap& map);
+
+// Errors: kUnavailable if a partition that `map` lacks could refer to one of `segment_ids`.
+Result<void> check_map_covers_segments(const proto::ClusterMap& map,
+                                       std::span<const SegmentId> segment_ids);
 
 // Pages through one partition's references to a list of segments.
 class ReferenceCursor {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "cluster/capacity.h"
+#include "cluster/partition_counts.h"
 #include "metadata/access/mutation_rights.h"
 #include "metadata/format_version.h"
 #include "metadata/operations/repair_operations.h"
@@ -46,6 +47,24 @@ Task<Result<proto::MutationResponse>> wait_for_transaction(Partition& partition,
       co_return decode_result<proto::MutationResponse>(*result);
     }
   }
+}
+
+// The request may name a partition that was added after this node's map. Errors: those of
+// validate_mutation(); kUnavailable.
+Task<Result<void>> validate_against_catalog(PartitionService& partition,
+                                            const proto::MutationRequest& request,
+                                            Deadline deadline) {
+  const PartitionId partition_id = partition.get_replica().get_group_id();
+  QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id, kMaxPartitionCount));
+  const ServiceContext& context = partition.get_context();
+  context.cluster_view.request_refresh();
+  QFS_CO_ASSIGN_OR_RETURN(
+      const proto::GetCutResponse catalog,
+      co_await context.group_client.call(kCatalogPartitionId, kGetCut, {},
+                                         deadline - kLockWaitMargin, {.is_read_only = true}));
+  co_return validate_mutation(request, partition_id,
+                              std::max(context.cluster_view.get_map()->partition_count(),
+                                       catalog.catalog_partition_count()));
 }
 
 }  // namespace
@@ -111,7 +130,9 @@ Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
     proto::MutationRequest request, const RequestContext& context, Deadline deadline) {
   const uint32_t partition_count = cluster_view_.get_map()->partition_count();
   if (partition_count == 0) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
-  QFS_CO_RETURN_IF_ERROR(validate_mutation(request, partition_id_, partition_count));
+  if (!validate_mutation(request, partition_id_, partition_count)) {
+    QFS_CO_RETURN_IF_ERROR(co_await validate_against_catalog(partition_, request, deadline));
+  }
   if (Result<void> alive = refuse_dead_commit(request); !alive) {
     file_gone_counter_.Increment();
     co_return Failure(std::move(alive.error()));
@@ -327,7 +348,7 @@ Result<void> MutationHandler::refuse_dead_commit(const proto::MutationRequest& r
 PartitionId MutationHandler::choose_inode_partition(const proto::MutationRequest& request) {
   const uint32_t mode = request.create_inode().mode();
   if (S_ISDIR(mode)) {
-    return next_directory_index_++ % cluster_view_.get_map()->partition_count();
+    return next_directory_index_++ % get_allocatable_partition_count(*cluster_view_.get_map());
   }
   PartitionLeader* leader = partition_.find_leader();
   if (leader == nullptr || !S_ISREG(mode)) return partition_id_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/partition_counts.h"
 #include "io/runtime/task_scope.h"
 #include "protocol/metadata_methods.h"
 
@@ -62,7 +63,7 @@ Task<void> SpillPolicy::track_load() {
 }
 
 Task<double> SpillPolicy::sample_other_partitions() {
-  const uint32_t partition_count = cluster_view_.get_map()->partition_count();
+  const uint32_t partition_count = get_allocatable_partition_count(*cluster_view_.get_map());
   std::set<PartitionId> sampled_ids;
   while (sampled_ids.size() + 1 < std::min(partition_count, kSampledPartitionCount + 1)) {
     const PartitionId partition_id = runtime_.get_random_below(partition_count);
@@ -108,7 +109,7 @@ PartitionId SpillPolicy::choose_partition(uint64_t client_id) {
     return target_ids_[runtime_.get_random_below(target_ids_.size())];
   }
   return try_acquire_burst_token(client_id)
-             ? runtime_.get_random_below(cluster_view_.get_map()->partition_count())
+             ? runtime_.get_random_below(get_allocatable_partition_count(*cluster_view_.get_map()))
              : partition_id_;
 }
 

@@ -1,5 +1,6 @@
 #include "node/metadata_role.h"
 
+#include "admin/partitions/partition_adder.h"
 #include "cluster/map_records.h"
 #include "cluster/map_verification.h"
 #include "io/runtime/run_all_to_completion.h"
@@ -14,7 +15,7 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
       controller_service_(rpc_client.get_runtime(), group_client, view, options.controller),
       metadata_service_(group_client, view, options.metadata),
       maintenance_service_(rpc_client, group_client, view, options.maintenance),
-      repair_resumer_(rpc_client, group_client, view),
+      procedure_resumer_(rpc_client, group_client, view),
       host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
             options.replication,
             [this, max_version = options.max_feature_version](Replica& replica) {
@@ -28,7 +29,8 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
   controller_service_.register_with(host_, clone_detector_);
   metadata_service_.register_with(host_);
   maintenance_service_.register_with(host_);
-  repair_resumer_.register_with(host_);
+  procedure_resumer_.register_with(host_);
+  register_partition_adder(host_, group_client, view);
 }
 
 Task<Result<void>> MetadataRole::bootstrap_groups(const proto::BootstrapNodeRequest& request) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/recovery/repair_resumer.h"
+#include "admin/procedure_resumer.h"
 #include "config/node_config.h"
 #include "controller/clone_detector.h"
 #include "controller/controller_service.h"
@@ -29,7 +29,7 @@ class MetadataRole {
   ControllerService controller_service_;
   MetadataService metadata_service_;
   MaintenanceService maintenance_service_;
-  RepairResumer repair_resumer_;
+  ProcedureResumer procedure_resumer_;
   GroupHost host_;
   TaskScope map_verification_;
 };

@@ -34,6 +34,11 @@ inline constexpr GroupMethod<proto::Empty, proto::MapVersionResponse> kReplaceDo
 // other nodes have failed); kNotPermitted (the layout needs the rack).
 inline constexpr GroupMethod<proto::RackMaintenance, proto::MapVersionResponse> kSetRackMaintenance{
     {690, "set_rack_maintenance", Access::kNode}, Routing::kLeader};
+// Adds groups to the map. PartitionAdder then makes them allocatable.
+// Errors: kInvalidArgument; kNotSupported; kTooLarge; kBusy (an addition, restore or repair is
+// unfinished, or too few metadata nodes are up).
+inline constexpr GroupMethod<proto::AddPartitionsRequest, proto::MapVersionResponse> kAddPartitions{
+    {660, "add_partitions", Access::kNode}, Routing::kLeader};
 // Returns the sums over the storage nodes that are not dead, in raw bytes, about a second old.
 inline constexpr GroupMethod<proto::Empty, proto::StorageUsage> kGetClusterUsage{
     {604, "get_cluster_usage", Access::kClient}, Routing::kLeader};
@@ -70,8 +75,8 @@ inline constexpr GroupMethod<proto::Credential, proto::MapVersionResponse> kCrea
 // Idempotent. Errors: kNotSupported.
 inline constexpr GroupMethod<proto::RevokeCredentialRequest, proto::MapVersionResponse>
     kRevokeCredential{{621, "revoke_credential", Access::kNode}, Routing::kLeader};
-// Tells RepairResumer that a command is still running.
-inline constexpr GroupMethod<proto::Empty, proto::Empty> kPostponeRepairTakeover{
-    {670, "postpone_repair_takeover", Access::kNode}, Routing::kLeader};
+// Tells ProcedureResumer that a command is still running.
+inline constexpr GroupMethod<proto::Empty, proto::Empty> kPostponeProcedureTakeover{
+    {670, "postpone_procedure_takeover", Access::kNode}, Routing::kLeader};
 
 }  // namespace quorumfs

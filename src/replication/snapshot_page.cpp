@@ -1,5 +1,7 @@
 #include "replication/snapshot_page.h"
 
+#include <openssl/sha.h>
+
 #include "common/key_encoding.h"
 #include "replication/record_digest.h"
 
@@ -7,6 +9,13 @@ namespace quorumfs {
 namespace {
 constexpr size_t kRecordOverheadBytes = 16;
 }  // namespace
+
+std::string hash_encoded_records(std::string_view encoded_records) {
+  std::string hash(SHA256_DIGEST_LENGTH, '\0');
+  QFS_CHECK(SHA256(reinterpret_cast<const uint8_t*>(encoded_records.data()), encoded_records.size(),
+                   reinterpret_cast<uint8_t*>(hash.data())) != nullptr);
+  return hash;
+}
 
 Result<proto::ReadSnapshotResponse> read_snapshot_page(const KeyValueSnapshot& snapshot,
                                                        const std::string& prefix,
@@ -18,7 +27,7 @@ Result<proto::ReadSnapshotResponse> read_snapshot_page(const KeyValueSnapshot& s
   size_t byte_count = 0;
   const auto add_record = [&](std::string_view key, std::string_view value) {
     key.remove_prefix(prefix.size());
-    if (byte_count >= page_bytes) {
+    if (byte_count >= page_bytes || (!request.end_key().empty() && key >= request.end_key())) {
       page.set_next_key(std::string(key));
       return false;
     }
@@ -48,6 +57,11 @@ Result<proto::ReadSnapshotResponse> read_snapshot_page(const KeyValueSnapshot& s
         ascending_digest.record_count(), digest.record_count());
   }
   page.set_encoded_records(list.SerializeAsString());
+  if (!request.known_records_hash().empty() &&
+      request.known_records_hash() == hash_encoded_records(page.encoded_records())) {
+    page.clear_encoded_records();
+    page.set_has_known_records(true);
+  }
   return page;
 }
 

@@ -13,6 +13,8 @@ constexpr size_t kDigestPageBytes = 4 << 20;
 size_t get_page_bytes(const proto::ReadSnapshotRequest& request) {
   // A backup has paused all partitions until their first pages arrive, so these have one record.
   if (request.is_linearizable() && request.snapshot_id() == 0) return 1;
+  // A page of an incremental backup is split only after it has grown considerably.
+  if (!request.known_records_hash().empty()) return 2 * kPageBytes;
   return request.omits_records() ? kDigestPageBytes : kPageBytes;
 }
 

@@ -93,6 +93,7 @@ Task<Result<proto::ReplaceVoterResponse>> replace_voter(RaftReplica& replica,
     if (response.is_complete() || runtime.get_time() >= end_time) break;
     co_await runtime.sleep_for(kPollInterval);
   }
+  response.set_lineage(replica.get_descriptor().lineage());
   *response.mutable_membership() =
       consensus.get_log().get_memberships_from(consensus.get_commit_index()).front();
   co_return response;

@@ -23,7 +23,9 @@ def test_history_of_a_rolling_upgrade_has_no_violation(tmp_path):
 
 
 def test_history_under_faults_has_no_violation(tmp_path):
-    command = make_command(tmp_path, "kill_2", "client_pause", "mount_takeover", "wipe_2")
+    command = make_command(
+        tmp_path, "kill_2", "client_pause", "mount_takeover", "wipe_2", "add_partitions"
+    )
     if can_create_namespace():
         command = ["unshare", "--net", *command, "one_way_partition", "--network-faults"]
     assert subprocess.run(command, cwd=Path(__file__).parent).returncode == 0

@@ -12,6 +12,8 @@ struct BackupOptions {
   bool allows_incomplete = false;
   // Shown by `status`.
   std::string name;
+  // Unless empty, the backup stores only its differences from this earlier one.
+  std::string base_path;
 };
 
 // Writes the state that all partitions had at one instant to the new file `path`, and has the
@@ -27,8 +29,8 @@ Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view
 
 // Replaces the state of all partitions with the backup at `path`, which has been verified and has
 // passed check_backup_usable(). Once the partitions are suspended, that check is repeated, and
-// `required_segments` must pass check_backup_segments_exist(). It can be repeated after any
-// failure.
+// `required_segments` must pass check_backup_segments_exist(). Partitions that the backup lacks
+// become empty. It can be repeated after any failure.
 Task<Result<void>> restore_backup(AdminContext& cluster, std::string path, bool allows_expired,
                                   SegmentIdsByOwner required_segments);
 

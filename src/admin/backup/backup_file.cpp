@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "admin/backup/backup_completeness.h"
+#include "admin/backup/page_difference.h"
 #include "common/checksum.h"
 #include "common/ids.h"
 #include "common/key_encoding.h"
@@ -16,7 +17,8 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMagic = "QFSB";
-constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kFullFormatVersion = 2;
+constexpr uint32_t kIncrementalFormatVersion = 3;
 constexpr size_t kPrefixLength = 8;
 
 Result<void> sync_parent_directory(const std::string& path) {
@@ -25,7 +27,8 @@ Result<void> sync_parent_directory(const std::string& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& path) {
+Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& path,
+                                                           bool is_incremental) {
   if (access(path.c_str(), F_OK) == 0) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists; a backup never replaces a file", path);
   }
@@ -36,7 +39,8 @@ Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& pa
   writer->path_ = path;
   writer->temporary_path_ = temporary_path;
   writer->file_.reset(fdopen(descriptor, "w"));
-  QFS_RETURN_IF_ERROR(writer->write_bytes(encode_key(kMagic, kFormatVersion)));
+  const uint32_t version = is_incremental ? kIncrementalFormatVersion : kFullFormatVersion;
+  QFS_RETURN_IF_ERROR(writer->write_bytes(encode_key(kMagic, version)));
   return writer;
 }
 
@@ -74,10 +78,10 @@ Result<BackupReader> BackupReader::open(const std::string& path) {
     return make_error(ErrorCode::kCorruption, "{} is not a quorumfs backup", path);
   }
   if (const auto version = decode_key_integer<uint32_t>(prefix, kMagic.size());
-      version == 0 || version > kFormatVersion) {
+      version == 0 || version > kIncrementalFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "{} has format version {}; this release reads versions 1 to {}", path,
-                      version, kFormatVersion);
+                      version, kIncrementalFormatVersion);
   }
   QFS_RETURN_IF_ERROR(reader.read_record(reader.header_));
   const uint32_t partition_count = reader.header_.partition_count();
@@ -102,6 +106,7 @@ Result<std::optional<proto::BackupPage>> BackupReader::read_page() {
     next_page_indexes_[id].reset();
     ++complete_partition_count_;
   }
+  QFS_RETURN_IF_ERROR(add_base_records(page));
   return page;
 }
 
@@ -111,7 +116,35 @@ Result<proto::BackupPage> BackupReader::read_page_at(uint64_t offset) {
   }
   proto::BackupPage page;
   QFS_RETURN_IF_ERROR(read_record(page));
+  QFS_RETURN_IF_ERROR(add_base_records(page));
   return page;
+}
+
+Result<void> BackupReader::open_base() {
+  const std::string base_path = std::filesystem::path(path_).replace_filename(
+      std::filesystem::path(header_.base_file_name()).filename());
+  Result<BackupReader> base = open(base_path);
+  if (!base) {
+    return make_error(base.error().code, "{} is incremental, and needs its base: {}", path_,
+                      base.error().message);
+  }
+  // The order of the versions excludes a cycle.
+  if (get_backup_identity(base->header_) != header_.base_backup_id() ||
+      base->header_.map_version() >= header_.map_version()) {
+    return make_error(ErrorCode::kCorruption, "{} is another backup than the base of {}", base_path,
+                      path_);
+  }
+  base_ = std::make_unique<BackupReader>(std::move(*base));
+  return {};
+}
+
+Result<void> BackupReader::add_base_records(proto::BackupPage& page) {
+  if (!page.has_base_page()) return {};
+  if (!base_) QFS_RETURN_IF_ERROR(open_base());
+  QFS_ASSIGN_OR_RETURN(proto::BackupPage base_page, base_->read_page_at(page.base_page().offset()));
+  if (merge_base_page(page, std::move(base_page))) return {};
+  return make_error(ErrorCode::kCorruption, "page {} of partition {} in {} exceeds its base page",
+                    page.page_index(), page.partition_id(), path_);
 }
 
 Result<std::string> BackupReader::read_bytes(size_t length) {

@@ -1,5 +1,6 @@
 // A backup file: the magic "QFSB" and a format version, then a BackupHeader and the BackupPages,
 // each preceded by its length and CRC32C. The integers have four bytes and are big-endian.
+// An incremental backup has format version 3, and refers to the pages of its base backup.
 // These calls block.
 #pragma once
 
@@ -16,11 +17,18 @@ namespace quorumfs {
 
 using FilePointer = std::unique_ptr<FILE, decltype(&std::fclose)>;
 
+// Returns the value of BackupHeader.base_backup_id that refers to this backup.
+inline uint64_t get_backup_identity(const proto::BackupHeader& header) {
+  // Backups of format version 1 have no id.
+  return header.backup_id() != 0 ? header.backup_id() : header.creation_time_ns();
+}
+
 // Writes to a temporary file with mode 0600, which only finish() gives its name.
 class BackupWriter {
  public:
   // Errors: kAlreadyExists; system errors.
-  static Result<std::unique_ptr<BackupWriter>> create(const std::string& path);
+  static Result<std::unique_ptr<BackupWriter>> create(const std::string& path,
+                                                      bool is_incremental = false);
   ~BackupWriter();
 
   // The header comes first.
@@ -38,6 +46,7 @@ class BackupWriter {
   uint64_t byte_count_ = 0;
 };
 
+// Returns complete pages, for which it reads the bases of an incremental backup too.
 // Errors of all methods: kCorruption (damaged or truncated); kUnsupportedVersion; system errors.
 class BackupReader {
  public:
@@ -54,8 +63,12 @@ class BackupReader {
  private:
   Result<std::string> read_bytes(size_t length);
   Result<void> read_record(google::protobuf::MessageLite& record);
+  Result<void> open_base();
+  Result<void> add_base_records(proto::BackupPage& page);
 
   std::string path_;
+  // Opened at its first use.
+  std::unique_ptr<BackupReader> base_;
   FilePointer file_{nullptr, std::fclose};
   proto::BackupHeader header_;
   // Per partition. nullopt after its last page.

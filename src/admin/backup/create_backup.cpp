@@ -1,9 +1,12 @@
 #include "admin/backup/backup.h"
 #include "admin/backup/backup_completeness.h"
 #include "admin/backup/backup_file.h"
+#include "admin/backup/base_backup.h"
+#include "admin/backup/page_difference.h"
 #include "admin/group_replicas.h"
 #include "admin/replica_snapshot.h"
 #include "cluster/backup_retention.h"
+#include "cluster/partition_counts.h"
 #include "io/runtime/run_all_to_completion.h"
 #include "maintenance/operations/backup_references.h"
 #include "maintenance/operations/lease_migration_check.h"
@@ -21,11 +24,10 @@ constexpr Duration kRetryDelay = 1s;
 // One attempt, which fails if a leader changes during the pause or a source loses its replica.
 class BackupCreation {
  public:
-  BackupCreation(AdminContext& cluster, BackupWriter& writer, BackupOptions options)
-      : cluster_(cluster),
-        writer_(writer),
-        options_(std::move(options)),
-        snapshots_(cluster.view.get_map()->partition_count()) {}
+  // `base` is null for a full backup.
+  BackupCreation(AdminContext& cluster, BackupWriter& writer, BaseBackup* base,
+                 BackupOptions options)
+      : cluster_(cluster), writer_(writer), base_(base), options_(std::move(options)) {}
 
   // Returns the size of the file.
   Task<Result<uint64_t>> run() {
@@ -43,6 +45,8 @@ class BackupCreation {
     QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
                             co_await retain_data(retention_seconds, /*follows_snapshots=*/false));
     has_retention_ = true;
+    // The other partitions are empty.
+    snapshots_.resize(get_allocatable_partition_count(*cluster_.view.get_map()));
     const uint64_t completed_repair_id =
         cluster_.view.get_map()->namespace_repair().completed_repair_id();
     QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
@@ -59,10 +63,14 @@ class BackupCreation {
     header.set_retention_seconds(retention_seconds);
     header.set_map_version(retained.map_version());
     header.set_backup_id(backup_id_);
+    if (base_ != nullptr) base_->add_reference(header);
     QFS_CO_RETURN_IF_ERROR(writer_.write_record(header));
     // New epochs may have started meanwhile, and the retention must cover their segments.
     QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
     QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
+    if (get_allocatable_partition_count(*cluster_.view.get_map()) != snapshots_.size()) {
+      co_return make_error(ErrorCode::kConflict, "partitions were added during the pause");
+    }
     // A snapshot expires when it is not read, so all are read at the same time.
     QFS_CO_RETURN_IF_ERROR(co_await run_step(&BackupCreation::copy_partition));
     if (!options_.allows_incomplete) QFS_CO_RETURN_IF_ERROR(completeness_.check_complete());
@@ -94,7 +102,7 @@ class BackupCreation {
   }
 
   Task<Result<void>> run_step(Task<Result<void>> (BackupCreation::*step)(PartitionId)) {
-    co_return co_await run_for_all_partitions(cluster_.view, std::bind_front(step, this));
+    co_return co_await run_for_first_partitions(snapshots_.size(), std::bind_front(step, this));
   }
 
   // A leader with an older map would not know that it must retain data.
@@ -169,13 +177,16 @@ class BackupCreation {
 
   Task<Result<void>> write_pages(PartitionId id, ReplicaSnapshot& source,
                                  proto::RecordDigest& written_digest) {
+    BaseBackup::Page base_page;
     for (uint64_t page_index = 0;; ++page_index) {
       const proto::ReadSnapshotResponse& response = source.get_page();
       proto::BackupPage page;
       page.set_partition_id(id);
       page.set_page_index(page_index);
       proto::KeyValueRecordList list;
-      if (!list.ParseFromString(response.encoded_records())) {
+      if (response.has_known_records()) {
+        list.Swap(&base_page.known_records);
+      } else if (!list.ParseFromString(response.encoded_records())) {
         co_return make_error(ErrorCode::kProtocolError,
                              "page_index={} of partition {} is malformed", page_index, id);
       }
@@ -183,12 +194,16 @@ class BackupCreation {
       page.mutable_records()->Swap(list.mutable_records());
       page.set_is_last(response.next_key().empty());
       page.set_last_index(response.metadata().last_index());
-      QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
       completeness_.add_page(page);
       for (const proto::KeyValueRecord& record : page.records())
         add_record_to_digest(record.key(), record.value(), written_digest);
+      if (base_ != nullptr) subtract_base_page(page, base_page.contents, base_page.offset);
+      QFS_CO_RETURN_IF_ERROR(writer_.write_record(page));
       if (page.is_last()) co_return {};
-      QFS_CO_RETURN_IF_ERROR(co_await source.read_next_page());
+      if (base_ != nullptr) {
+        QFS_CO_ASSIGN_OR_RETURN(base_page, base_->read_page(id, response.next_key()));
+      }
+      QFS_CO_RETURN_IF_ERROR(co_await source.read_limited_page(base_page.request));
     }
   }
 
@@ -204,6 +219,7 @@ class BackupCreation {
 
   AdminContext& cluster_;
   BackupWriter& writer_;
+  BaseBackup* const base_;
   const BackupOptions options_;
   // Per partition: the source of the records, and then that of the digest, unless it has only
   // one voter.
@@ -218,9 +234,16 @@ class BackupCreation {
 
 Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                      BackupOptions options) {
+  std::unique_ptr<BaseBackup> base;
+  if (!options.base_path.empty()) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        base, BaseBackup::open(options.base_path, path, cluster.view.get_map()->cluster_id()));
+  }
   for (int attempt = 1;; ++attempt) {
-    QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer, BackupWriter::create(path));
-    const Result<uint64_t> result = co_await BackupCreation(cluster, *writer, options).run();
+    QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer,
+                            BackupWriter::create(path, /*is_incremental=*/base != nullptr));
+    const Result<uint64_t> result =
+        co_await BackupCreation(cluster, *writer, base.get(), options).run();
     if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument))
       co_return result;
     if (attempt == kMaxRecoveryAttemptCount) {

@@ -2,15 +2,21 @@
 
 #include "admin/backup/backup.h"
 #include "admin/backup/backup_file.h"
+#include "admin/backup/restore_switch.h"
 #include "admin/group_replicas.h"
+#include "admin/partitions/empty_partition.h"
+#include "admin/procedure_resumer.h"
 #include "cluster/backup_retention.h"
+#include "cluster/partition_counts.h"
 #include "io/runtime/run_all_to_completion.h"
 #include "maintenance/operations/backup_references.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segments/retention_scope_table.h"
-#include "metadata/state/command_codec.h"
+#include "metadata/snapshots/snapshot_table.h"
+#include "metadata/state/keys.h"
 #include "protocol/controller_methods.h"
 #include "protocol/replication_methods.h"
+#include "replication/memory_group_store.h"
 
 namespace quorumfs {
 namespace {
@@ -24,14 +30,15 @@ class BackupRestoration {
   BackupRestoration(AdminContext& cluster, std::string path, SegmentIdsByOwner required_segments)
       : cluster_(cluster),
         path_(std::move(path)),
-        required_segments_(std::move(required_segments)),
-        imports_(cluster.view.get_map()->partition_count()) {}
+        required_segments_(std::move(required_segments)) {}
 
   Task<Result<void>> run(bool allows_expired) {
     QFS_CO_RETURN_IF_ERROR(co_await stage_missing_partitions());
 
+    TaskScope scope(cluster_.runtime);
+    scope.spawn(postpone_procedure_takeover(cluster_));
     Result<void> result = co_await prepare_switch(allows_expired);
-    if (!result && co_await resume_partitions(/*is_cancellation=*/true)) co_return result;
+    if (!result && co_await cancel_restore(cluster_, restore_id_)) co_return result;
     if (result) result = co_await switch_partitions();
     QFS_CO_RETURN_IF_ERROR(check_ownership());
     if (!result) {
@@ -57,6 +64,11 @@ class BackupRestoration {
 
   Task<Result<void>> prepare_switch(bool allows_expired) {
     QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(/*starts_switch=*/false));
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_map_on_nodes(cluster_, suspension_.map_version()));
+    // Partitions may have been added before the suspension.
+    if (imports_.size() < cluster_.view.get_map()->partition_count()) {
+      QFS_CO_RETURN_IF_ERROR(co_await stage_missing_partitions());
+    }
     for (int attempt = 1;; ++attempt) {
       const Result<void> confirmed = co_await confirm_imports();
       QFS_CO_RETURN_IF_ERROR(check_ownership());
@@ -72,11 +84,7 @@ class BackupRestoration {
 
   Task<Result<void>> switch_partitions() {
     QFS_CO_RETURN_IF_ERROR(co_await suspend_partitions(/*starts_switch=*/true));
-    QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
-        cluster_.view, std::bind_front(&BackupRestoration::finish_import, this)));
-    QFS_CO_RETURN_IF_ERROR(co_await run_for_all_partitions(
-        cluster_.view, [&](PartitionId id) { return promote_replicas(cluster_, id); }));
-    co_return co_await resume_partitions(/*is_cancellation=*/false);
+    co_return co_await finish_restore_switch(cluster_, restore_id_);
   }
 
   Task<Result<void>> suspend_partitions(bool starts_switch) {
@@ -86,18 +94,15 @@ class BackupRestoration {
     if (starts_switch) {
       request.set_restored_map_version(header_->map_version());
       request.set_restored_backup_id(header_->backup_id());
+      for (const Import& import : imports_) {
+        proto::StagedImport& staged = *request.add_staged_imports();
+        staged.set_node_id(import.target.peer.node_id);
+        staged.set_import_id(import.import_id);
+        staged.set_last_index(import.last_index);
+      }
     }
     QFS_CO_ASSIGN_OR_RETURN(suspension_,
                             co_await change_cluster_map(cluster_, kSuspendPartitions, request));
-    co_return co_await wait_for_nodes(cluster_, kRecoveryRequestTimeout,
-                                      std::bind_front(&BackupRestoration::check_suspension, this));
-  }
-
-  Task<Result<void>> resume_partitions(bool is_cancellation) {
-    proto::SuspendPartitionsRequest request;
-    request.set_restore_id(restore_id_);
-    request.set_is_cancellation(is_cancellation);
-    QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kSuspendPartitions, request));
     co_return {};
   }
 
@@ -110,6 +115,7 @@ class BackupRestoration {
 
   // Returns the partitions that were not staged, each of which now has a new Import.
   Result<std::set<PartitionId>> choose_targets(const NodeObservations& observations) {
+    imports_.resize(cluster_.view.get_map()->partition_count());
     std::set<PartitionId> partition_ids;
     for (PartitionId id = 0; id < imports_.size(); ++id) {
       if (imports_[id].is_staged()) continue;
@@ -138,12 +144,40 @@ class BackupRestoration {
     co_return import.result;
   }
 
-  // A request without records succeeds if the target still has the replica and the import.
+  // Returns a request with the records that the backup lacks.
+  proto::ImportGroupRequest make_final_records(PartitionId id) {
+    proto::ImportGroupRequest request;
+    // The backup precedes its own scope, and has the records of segments that the scope has freed.
+    if (const uint64_t backup_id = header_->backup_id(); backup_id != 0) {
+      proto::KeyValueRecord& record = *request.add_records();
+      record.set_key(RetentionScopeTable::make_key(backup_id));
+      record.set_value(references_.make_scope(backup_id, id).SerializeAsString());
+    }
+    if (id >= header_->partition_count()) {
+      proto::PartitionHeader catalog_header;
+      catalog_store_.get_record(keys::FixedKey(keys::kHeaderTag), catalog_header);
+      const SnapshotTable snapshots(catalog_store_, catalog_header);
+      add_empty_partition_records(id, {.snapshot_state = snapshots.make_initial_state()}, request);
+    }
+    return request;
+  }
+
+  void collect_catalog_records(const proto::BackupPage& page) {
+    if (page.partition_id() != kCatalogPartitionId) return;
+    for (const proto::KeyValueRecord& record : page.records()) {
+      if (record.key().starts_with(keys::kHeaderTag) ||
+          record.key().starts_with(keys::kSnapshotStateTag)) {
+        catalog_store_.put(record.key(), record.value());
+      }
+    }
+  }
+
+  // Succeeds if each target still has the replica and the import.
   Task<Result<void>> confirm_imports() {
     std::vector<Task<Result<void>>> requests;
     requests.reserve(imports_.size());
     for (PartitionId id = 0; id < imports_.size(); ++id) {
-      requests.push_back(send_import_request(id, {}));
+      requests.push_back(send_import_request(id, make_final_records(id)));
     }
     return run_all_to_completion(std::move(requests));
   }
@@ -163,6 +197,7 @@ class BackupRestoration {
       std::vector<Task<Result<void>>> requests;
       for (std::set<PartitionId> ids; page && !ids.contains(page->partition_id());) {
         references_.add_page(page->records());
+        collect_catalog_records(*page);
         if (const PartitionId id = page->partition_id(); missing_ids.contains(id)) {
           ids.insert(id);
           imports_[id].last_index = page->last_index();
@@ -177,32 +212,6 @@ class BackupRestoration {
     co_return {};
   }
 
-  Result<void> check_suspension(const NodeObservations& observations) {
-    for (const auto& [node_id, observation] : observations) {
-      if (observation.status && observation.status->map_version() < suspension_.map_version()) {
-        return make_error(ErrorCode::kUnavailable, "{} does not receive the cluster map",
-                          observation.status->node().name());
-      }
-    }
-    return {};
-  }
-
-  Task<Result<void>> finish_import(PartitionId id) {
-    proto::ImportGroupRequest request;
-    // The backup precedes its own scope, and has the records of segments that the scope has freed.
-    if (const uint64_t backup_id = header_->backup_id(); backup_id != 0) {
-      proto::KeyValueRecord& record = *request.add_records();
-      record.set_key(RetentionScopeTable::make_key(backup_id));
-      record.set_value(references_.make_scope(backup_id, id).SerializeAsString());
-    }
-    request.set_is_last(true);
-    request.set_lineage(suspension_.lineage());
-    request.set_last_index(imports_[id].last_index);
-    request.set_first_command(
-        encode_fence_command(suspension_.epoch(), {}, /*discards_write_leases=*/true));
-    return send_import_request(id, std::move(request));
-  }
-
   AdminContext& cluster_;
   const std::string path_;
   const SegmentIdsByOwner required_segments_;
@@ -210,6 +219,8 @@ class BackupRestoration {
   std::optional<proto::BackupHeader> header_;
   std::vector<Import> imports_;
   BackupReferences references_;
+  // The header and the snapshot ids of kCatalogPartitionId.
+  MemoryGroupStore catalog_store_;
   proto::MapVersionResponse suspension_;
 };
 
@@ -231,12 +242,17 @@ bool is_version_1_backup_retained(const Runtime& runtime, const proto::BackupRet
 Result<void> check_backup_usable(const Runtime& runtime, const ClusterView& view,
                                  const proto::BackupHeader& header, bool allows_expired) {
   const proto::ClusterMap& map = *view.get_map();
-  if (header.cluster_id() != map.cluster_id() ||
-      header.partition_count() != map.partition_count()) {
+  if (header.cluster_id() != map.cluster_id()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the backup is of cluster {:016x}, whose nodes hold its data; this is "
                       "cluster {:016x}",
                       header.cluster_id(), map.cluster_id());
+  }
+  if (header.partition_count() > get_allocatable_partition_count(map)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the backup has {} partitions, and the cluster {}; run `quorumfs admin "
+                      "partitions add` first",
+                      header.partition_count(), get_allocatable_partition_count(map));
   }
   if (allows_expired) return {};
   const proto::BackupRetention& retention = map.backup_retention();

@@ -2,13 +2,14 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/procedure_resumer.h"
 #include "admin/recovery/link_count_repair.h"
 #include "admin/recovery/recovery_survey.h"
-#include "admin/recovery/repair_resumer.h"
 #include "cluster/map_records.h"
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 #include "cluster/namespace_repair_state.h"
+#include "cluster/partition_counts.h"
 #include "controller/controller.h"
 #include "io/runtime/run_all_to_completion.h"
 #include "maintenance/partition_calls.h"
@@ -72,9 +73,9 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(AdminContext& c
 }
 
 // Errors: kConflict if the group changed meanwhile.
-Task<Result<void>> start_new_lineage(AdminContext& cluster, PartitionId partition_id,
+Task<Result<void>> start_new_lineage(AdminContext& cluster, const RecoverySurvey& survey,
                                      bool discards_unresponsive_members) {
-  const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
+  const PartitionId partition_id = survey.group.group_id();
   if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas); !lost) {
     // An earlier command may have been interrupted after this step.
     const proto::ReplicaStatus& newest = survey.replicas.front().status;
@@ -111,12 +112,30 @@ Task<Result<void>> start_new_lineage(AdminContext& cluster, PartitionId partitio
       co_await distribute_repair_state(cluster, repair_state, kRepairStateTimeout, partition_id);
   proto::RecoverGroupRequest request;
   request.set_group_id(partition_id);
-  request.set_first_command(encode_fence_command(announced.epoch(), repair_state));
+  request.set_first_command(
+      encode_fence_command(announced.epoch(), repair_state, /*discards_write_leases=*/false,
+                           get_allocatable_partition_count(*cluster.view.get_map())));
   request.set_lineage(announced.lineage());
   QFS_CO_RETURN_IF_ERROR(
       co_await cluster.rpc_client.call(replicas.front().peer, kRecoverGroup, request,
                                        cluster.get_deadline(kRecoveryRequestTimeout)));
   co_return {};
+}
+
+// True if each member of the announced lineage either answers with an earlier one, or has been down
+// since before the announcement. A further recovery then loses only what the operator has accepted.
+bool is_lineage_unstarted(const ClusterView& view, const RecoverySurvey& survey) {
+  const uint64_t lineage = survey.group.lineage();
+  const auto lacks_lineage = [&](NodeId node_id) {
+    for (const ReachableReplica& replica : survey.replicas) {
+      if (replica.peer.node_id == node_id) return replica.status.lineage() < lineage;
+    }
+    const proto::NodeRecord* node = view.find_node(node_id);
+    return node != nullptr && node->state() != proto::NODE_STATE_UP &&
+           make_lineage(node->modified_version()) < lineage;
+  };
+  return make_lineage(survey.group.modified_version()) == lineage &&
+         std::ranges::all_of(survey.group.member_ids(), lacks_lineage);
 }
 
 // Prefers the surviving members, and lists slow ones last.
@@ -180,9 +199,10 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
                          answer.error().message);
   }
   TaskScope scope(cluster.runtime);
-  scope.spawn(postpone_repair_takeover(cluster));
+  scope.spawn(postpone_procedure_takeover(cluster));
   for (int attempt = 1;; ++attempt) {
-    auto result = co_await start_new_lineage(cluster, partition_id, discards_unresponsive_members);
+    const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
+    auto result = co_await start_new_lineage(cluster, survey, discards_unresponsive_members);
     if (has_error(result, ErrorCode::kConflict) && attempt < kMaxRecoveryAttemptCount) {
       cluster.report_progress("Starting again: {}", result.error().message);
       continue;
@@ -191,6 +211,13 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
     QFS_CO_RETURN_IF_ERROR(co_await promote_replicas(cluster, partition_id));
     co_return co_await wait_until_writable(cluster, std::set{partition_id});
   }
+}
+
+Task<Result<void>> resume_partition_recovery(AdminContext& cluster, PartitionId partition_id) {
+  if (cluster.view.find_group(partition_id) == nullptr) co_return {};
+  const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
+  if (!is_lineage_unstarted(cluster.view, survey)) co_return {};
+  co_return co_await start_new_lineage(cluster, survey, /*discards_unresponsive_members=*/false);
 }
 
 Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address) {

@@ -21,4 +21,8 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
 // that map has a working metadata role, `new_node_address` must name one that waits to join.
 Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address);
 
+// Continues a recovery that has announced its lineage but has certainly not started it, and
+// otherwise does nothing. Errors: those of recover_partition().
+Task<Result<void>> resume_partition_recovery(AdminContext& cluster, PartitionId partition_id);
+
 }  // namespace quorumfs

@@ -4,9 +4,9 @@
 #include <sys/stat.h>
 
 #include "admin/group_replicas.h"
+#include "admin/procedure_resumer.h"
 #include "admin/recovery/correction_plan.h"
 #include "admin/recovery/orphaned_branches.h"
-#include "admin/recovery/repair_resumer.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/operations/volume_check.h"
@@ -52,6 +52,7 @@ class NamespaceRepair {
     state_.set_repair_id(make_repair_id(cluster_));
     state_.set_partition_id(partition_id);
     QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster_, kUpdateNamespaceRepair, state_));
+    statuses_.resize(cluster_.view.get_map()->partition_count());
     if (read_only_ids.empty()) {
       QFS_CO_RETURN_IF_ERROR(co_await correct_all_inodes());
     } else {
@@ -116,7 +117,7 @@ class NamespaceRepair {
                                                  {.is_read_only = true}));
       co_return {};
     };
-    co_return co_await run_for_all_partitions(cluster_.view, fetch_status);
+    co_return co_await run_for_first_partitions(statuses_.size(), fetch_status);
   }
 
   Task<Result<void>> scan_names() {
@@ -216,7 +217,7 @@ class NamespaceRepair {
   AdminContext& cluster_;
   proto::NamespaceRepairState state_;
   // By partition.
-  std::vector<proto::NamespaceStatus> statuses_{cluster_.view.get_map()->partition_count()};
+  std::vector<proto::NamespaceStatus> statuses_;
   NamespaceCheck names_;
 };
 
@@ -238,7 +239,7 @@ Task<Result<void>> distribute_repair_state(AdminContext& cluster, proto::Namespa
 
 Task<Result<void>> repair_link_counts(AdminContext& cluster, PartitionId partition_id) {
   TaskScope scope(cluster.runtime);
-  scope.spawn(postpone_repair_takeover(cluster));
+  scope.spawn(postpone_procedure_takeover(cluster));
   co_return co_await NamespaceRepair(cluster).run(partition_id);
 }
 

@@ -49,9 +49,13 @@ class AdminBackupCommand final : public ClusterCommand {
     app.add_flag("--allow-incomplete", allows_incomplete_,
                  "Accept a partition whose replicas all lack records")
         ->needs(file_option_);
+    CLI::Option* base = app.add_option("--base", base_path_,
+                                       "Store only the differences from this earlier backup, which "
+                                       "must stay in the directory of FILE")
+                            ->check(CLI::ExistingFile);
     app.add_flag("--release", is_releasing_,
                  "Take no backup, and stop keeping data for FILE or, without FILE, for all backups")
-        ->excludes(retention);
+        ->excludes(retention, base);
   }
 
   Access get_required_access() const override { return Access::kNode; }
@@ -60,7 +64,8 @@ class AdminBackupCommand final : public ClusterCommand {
     if (is_releasing_) co_return co_await release_backups(cluster);
     if (path_.empty()) co_return make_error(ErrorCode::kInvalidArgument, "give FILE or --release");
     const BackupOptions options{static_cast<uint64_t>(retention_hours_ * kSecondsPerHour),
-                                allows_incomplete_, std::filesystem::path(path_).filename()};
+                                allows_incomplete_, std::filesystem::path(path_).filename(),
+                                base_path_};
     QFS_CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
                             co_await create_backup(cluster, path_, options));
     fmt::print("Wrote {} to {}. It can be restored for {} hours.\n", format_byte_count(byte_count),
@@ -88,6 +93,7 @@ class AdminBackupCommand final : public ClusterCommand {
 
   CLI::Option* file_option_ = nullptr;
   std::string path_;
+  std::string base_path_;
   double retention_hours_ = 24;
   bool allows_incomplete_ = false;
   bool is_releasing_ = false;

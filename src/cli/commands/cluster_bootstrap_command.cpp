@@ -13,7 +13,8 @@ class ClusterBootstrapCommand final : public Command {
   void add_options(CLI::App& app) override {
     add_config_option(app, config_path_);
     app.add_option("ADDRESS", addresses_, "host:port of each founding node; default: the seeds");
-    app.add_option("--partitions", partition_count_, "Metadata partitions; cannot be changed later")
+    app.add_option("--partitions", partition_count_,
+                   "Metadata partitions; `admin partitions add` adds more")
         ->check(CLI::Range(1U, kMaxPartitionCount))
         ->required();
     app.add_option("--timeout", timeout_seconds_, "Seconds to wait for the nodes")

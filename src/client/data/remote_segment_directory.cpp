@@ -1,5 +1,6 @@
 #include "client/data/remote_segment_directory.h"
 
+#include "cluster/partition_counts.h"
 #include "protocol/segment_methods.h"
 
 namespace quorumfs {
@@ -21,7 +22,7 @@ RemoteSegmentDirectory::RemoteSegmentDirectory(Runtime& runtime, GroupClient& gr
 
 Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes, Epoch min_epoch,
                                                              Deadline deadline) {
-  const uint32_t partition_count = cluster_view_.get_map()->partition_count();
+  const uint32_t partition_count = get_allocatable_partition_count(*cluster_view_.get_map());
   if (partition_count == 0) {
     co_return make_error(ErrorCode::kUnavailable, "the cluster map has no partitions");
   }

@@ -7,6 +7,7 @@
 #include <absl/strings/escaping.h>
 
 #include "client/snapshots/snapshots.h"
+#include "client/volumes/partition_count.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -66,11 +67,12 @@ class DiffSearch {
       }
       co_return {};
     };
-    co_return co_await run_until_error(client_.get_cluster_view().get_map()->partition_count(),
-                                       kQueryConcurrency, [&](PartitionId partition_id) {
-                                         return comparer_.visit_changed_inodes(partition_id,
-                                                                               add_page);
-                                       });
+    QFS_CO_ASSIGN_OR_RETURN(const uint32_t partition_count,
+                            co_await fetch_partition_count(client_, diff_.snapshots.volume_id));
+    co_return co_await run_until_error(
+        partition_count, kQueryConcurrency, [&](PartitionId partition_id) {
+          return comparer_.visit_changed_inodes(partition_id, add_page);
+        });
   }
 
   void plan_searches(const proto::InodeComparison& comparison) {

@@ -4,6 +4,7 @@
 #include "client/path_resolution.h"
 #include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
+#include "client/volumes/partition_count.h"
 #include "io/runtime/concurrent_loop.h"
 #include "protocol/directory_path_finder.h"
 
@@ -94,7 +95,8 @@ Task<Result<VolumeUsage>> get_volume_usage(Client& client, std::string path, boo
     }
     co_return {};
   };
-  const size_t partition_count = client.get_cluster_view().get_map()->partition_count();
+  QFS_CO_ASSIGN_OR_RETURN(const uint32_t partition_count,
+                          co_await fetch_partition_count(client, usage.volume_id));
   QFS_CO_RETURN_IF_ERROR(co_await run_until_error(partition_count, partition_count, add_partition));
   co_return usage;
 }

@@ -1,9 +1,15 @@
 #include "maintenance/reclamation/watermark_cache.h"
 
+#include "cluster/partition_counts.h"
 #include "io/runtime/concurrent_loop.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
+
+Epoch WatermarkCache::get_lowest_watermark() const {
+  return std::min(get_watermark(find_lowest_partition()),
+                  get_watermark_of_unknown_partitions(*view_.get_map()));
+}
 
 Task<Result<void>> WatermarkCache::refresh_watermarks(Epoch epoch) {
   const auto permit = co_await refresh_mutex_.acquire(

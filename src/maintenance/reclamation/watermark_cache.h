@@ -10,8 +10,9 @@ class WatermarkCache {
   WatermarkCache(GroupClient& group_client, const ClusterView& view)
       : group_client_(group_client), view_(view) {}
 
-  // Segments of lower epochs accept no commits in any partition.
-  Epoch get_lowest_watermark() const { return get_watermark(find_lowest_partition()); }
+  // Segments of lower epochs accept no commits in any partition, and the view's map has every
+  // partition that refers to them.
+  Epoch get_lowest_watermark() const;
   // Notified after get_lowest_watermark() has risen.
   WaitQueue& get_change_queue() { return changed_; }
 

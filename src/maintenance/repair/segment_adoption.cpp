@@ -102,6 +102,7 @@ Task<Result<void>> adopt_needed_segments(const LeaderContext& context,
   std::vector<ReferenceQuery> queries;
   for (const auto& [segment_id, fragment_count] : unrecorded_counts) {
     if (fragment_count < kDataShardCount) continue;
+    QFS_CO_RETURN_IF_ERROR(check_map_covers_segments(*context.view.get_map(), {&segment_id, 1}));
     queries.push_back({segment_id, list_all_partitions(*context.view.get_map())});
   }
   const auto answers = co_await query_references(context.group_client, queries, errors);

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "cluster/namespace_repair_state.h"
+#include "cluster/partition_counts.h"
 #include "common/log.h"
 #include "io/runtime/concurrent_loop.h"
 #include "metadata/proposal.h"
@@ -32,8 +33,8 @@ Task<void> SnapshotCoordinator::run_background_work() {
     }
     if (!partition_.get_tables().has_feature(kVolumesFeature)) continue;
     co_await apply_schedules();
-    Result<void> result;
-    if (has_pending_snapshots()) result = co_await run_round();
+    Result<void> result = co_await add_started_partitions();
+    if (result && has_pending_snapshots()) result = co_await run_round();
     if (result) result = co_await propagate_deletions();
     if (result) result = co_await mark_damaged_snapshots();
     if (!result) co_await runtime_.sleep_for(kPollInterval);
@@ -46,6 +47,26 @@ bool SnapshotCoordinator::has_pending_snapshots() const {
       return record.state() < Record::LISTED;
     });
   });
+}
+
+Task<Result<void>> SnapshotCoordinator::add_started_partitions() {
+  const auto map = partition_.get_context().cluster_view.get_map();
+  const PartitionId first_id = get_allocatable_partition_count(*map);
+  const uint32_t partition_count = get_started_partition_count(*map);
+  if (first_id == partition_count || !get_catalog().get_active_round().volume_ids().empty()) {
+    co_return {};
+  }
+  if (partition_.get_tables().header.catalog_partition_count() < partition_count) {
+    proto::SnapshotCommand command;
+    command.set_raise_partition_count(partition_count);
+    QFS_CO_RETURN_IF_ERROR(co_await propose_change(std::move(command)));
+  }
+  // The next call repeats a failed request.
+  co_await run_concurrently(partition_count - first_id, [&](size_t index) -> Task<void> {
+    std::ignore =
+        co_await update_partition(first_id + index, {}, runtime_.get_time() + kRequestTimeout);
+  });
+  co_return {};
 }
 
 Task<Result<void>> SnapshotCoordinator::run_round() {
@@ -201,13 +222,14 @@ Task<Result<void>> SnapshotCoordinator::mark_damaged_snapshots() {
 
 Task<Result<SnapshotCoordinator::Responses>> SnapshotCoordinator::update_partitions(
     proto::UpdateSnapshotStateRequest request, Deadline deadline) {
-  const ServiceContext& context = partition_.get_context();
-  Responses responses(context.cluster_view.get_map()->partition_count());
+  // This leader's map may be older than an addition.
+  Responses responses(
+      std::max(get_allocatable_partition_count(*partition_.get_context().cluster_view.get_map()),
+               partition_.get_tables().header.catalog_partition_count()));
   if (responses.empty()) co_return make_error(ErrorCode::kUnavailable, "no cluster map yet");
   std::set<PartitionId> failed_ids;
   co_await run_concurrently(responses.size(), [&](PartitionId partition_id) -> Task<void> {
-    auto response =
-        co_await context.group_client.call(partition_id, kUpdateSnapshotState, request, deadline);
+    auto response = co_await update_partition(partition_id, request, deadline);
     if (response) {
       responses[partition_id] = std::move(*response);
     } else {
@@ -217,6 +239,15 @@ Task<Result<SnapshotCoordinator::Responses>> SnapshotCoordinator::update_partiti
   if (failed_ids.empty()) co_return responses;
   co_return make_error(ErrorCode::kUnavailable, "no answer from partitions {}",
                        fmt::join(failed_ids, ", "));
+}
+
+Task<Result<proto::UpdateSnapshotStateResponse>> SnapshotCoordinator::update_partition(
+    PartitionId partition_id, proto::UpdateSnapshotStateRequest request, Deadline deadline) {
+  GroupClient& group_client = partition_.get_context().group_client;
+  auto response = co_await group_client.call(partition_id, kUpdateSnapshotState, request, deadline);
+  if (!response || !response->needs_initial_state()) co_return response;
+  *request.mutable_initial_state() = partition_.get_tables().snapshots.make_initial_state();
+  co_return co_await group_client.call(partition_id, kUpdateSnapshotState, request, deadline);
 }
 
 Task<Result<void>> SnapshotCoordinator::propose_change(proto::SnapshotCommand change) {

@@ -24,6 +24,7 @@ class SnapshotCoordinator {
   const SnapshotCatalog& get_catalog() const { return partition_.get_tables().snapshot_catalog; }
   bool has_pending_snapshots() const;
 
+  Task<Result<void>> add_started_partitions();
   Task<Result<void>> run_round();
   // Returns the volumes that have failed in some partition.
   Task<Result<std::set<VolumeId>>> cut_partitions(proto::SnapshotRound round);
@@ -34,6 +35,9 @@ class SnapshotCoordinator {
   // Errors: kUnavailable, which names the partitions that have not answered.
   Task<Result<Responses>> update_partitions(proto::UpdateSnapshotStateRequest request,
                                             Deadline deadline);
+  // Adds the `initial_state` if the partition needs it.
+  Task<Result<proto::UpdateSnapshotStateResponse>> update_partition(
+      PartitionId partition_id, proto::UpdateSnapshotStateRequest request, Deadline deadline);
   Task<Result<void>> propose_change(proto::SnapshotCommand change);
 
   PartitionService& partition_;

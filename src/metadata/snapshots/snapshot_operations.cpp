@@ -44,7 +44,12 @@ void erase_unused_rows(PartitionTables& tables) {
   tables.snapshots.advance_deletion(*volume_id, next_key);
 }
 
+void raise_partition_count(proto::PartitionHeader& header, uint32_t partition_count) {
+  header.set_catalog_partition_count(std::max(header.catalog_partition_count(), partition_count));
+}
+
 void update_state(SnapshotTable& snapshots, const proto::UpdateSnapshotStateRequest& request) {
+  if (request.has_initial_state()) snapshots.join_catalog(request.initial_state());
   snapshots.raise_cut_id(request.cut_id());
   snapshots.prepare_round(request.prepared_round());
   for (const proto::SnapshotKey& key : request.deleted_snapshots()) {
@@ -117,6 +122,9 @@ std::string apply_snapshot_command(PartitionTables& tables, const Command& comma
     case Command::kMarkDamaged:
       mark_damaged(tables, command.mark_damaged(), time_ns);
       break;
+    case Command::kRaisePartitionCount:
+      raise_partition_count(tables.header, command.raise_partition_count());
+      break;
     default:
       exit_on_unsupported_format(tables.partition_id, "a snapshot command is unknown");
   }
@@ -164,11 +172,15 @@ Result<void> check_snapshots_allow_change(const PartitionTables& tables,
                     starts_conversion ? "enclosing " : "", snapshot_count);
 }
 
-void fence_snapshot_rounds(PartitionTables& tables) {
+void fence_snapshot_rounds(PartitionTables& tables, uint32_t allocatable_partition_count) {
   if (!tables.has_feature(kVolumesFeature)) return;
   tables.header.clear_snapshot_round();
   if (tables.partition_id == kCatalogPartitionId) {
     tables.snapshots.raise_cut_id(tables.header.generation_floor());
+    raise_partition_count(tables.header, allocatable_partition_count);
+  } else if (allocatable_partition_count != 0) {
+    // An allocatable partition must not copy the ids of snapshots whose rows it has lost.
+    tables.header.set_is_joining_catalog(tables.partition_id >= allocatable_partition_count);
   }
 }
 

@@ -24,6 +24,6 @@ Result<void> check_snapshots_allow_change(const PartitionTables& tables,
                                           const proto::CatalogChange& change);
 
 // Fails the unfinished round after a restore or recovery, and skips the ids of discarded rounds.
-void fence_snapshot_rounds(PartitionTables& tables);
+void fence_snapshot_rounds(PartitionTables& tables, uint32_t allocatable_partition_count);
 
 }  // namespace quorumfs

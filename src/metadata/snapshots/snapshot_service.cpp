@@ -62,16 +62,25 @@ bool has_transaction_before_cut(const Partition& partition, SnapshotId cut_id) {
   });
 }
 
+bool changes_state(const proto::UpdateSnapshotStateRequest& request,
+                   const proto::PartitionHeader& header) {
+  return header.is_joining_catalog() || request.cut_id() > header.cut_id() ||
+         request.prepared_round().round_id() > header.snapshot_round().round_id() ||
+         !request.deleted_snapshots().empty();
+}
+
 Task<Result<proto::UpdateSnapshotStateResponse>> handle_update_state(
     Replica& replica, PartitionService& partition, proto::UpdateSnapshotStateRequest request,
     RequestContext context) {
   // Partition 0 has the feature, so the upgrade is finalized.
   QFS_CO_RETURN_IF_ERROR(
       co_await raise_format_version(replica, partition, kVolumesFeature.version, context.deadline));
-  if (request.cut_id() > partition.get_tables().header.cut_id() ||
-      request.prepared_round().round_id() >
-          partition.get_tables().header.snapshot_round().round_id() ||
-      !request.deleted_snapshots().empty()) {
+  proto::UpdateSnapshotStateResponse response;
+  if (partition.get_tables().header.is_joining_catalog() && !request.has_initial_state()) {
+    response.set_needs_initial_state(true);
+    co_return response;
+  }
+  if (changes_state(request, partition.get_tables().header)) {
     proto::PartitionCommand command;
     *command.mutable_snapshot_command()->mutable_update_state() = request;
     QFS_CO_RETURN_IF_ERROR(co_await propose_command(replica, std::move(command), context.deadline));
@@ -83,20 +92,16 @@ Task<Result<proto::UpdateSnapshotStateResponse>> handle_update_state(
                            request.cut_id());
     }
   }
-  proto::UpdateSnapshotStateResponse response;
   *response.mutable_round() = partition.get_tables().header.snapshot_round();
   if (!request.lists_snapshots()) co_return response;
-  for (const auto& [volume_id, volume] : partition.get_tables().snapshots.get_volumes()) {
-    for (const SnapshotId snapshot_id : volume.snapshot_ids()) {
-      SnapshotKey{volume_id, snapshot_id}.copy_to_proto(*response.add_snapshots());
-    }
-  }
+  *response.mutable_snapshots() = partition.get_tables().snapshots.make_initial_state().snapshots();
   co_return response;
 }
 
 proto::GetCutResponse get_cut(const PartitionTables& tables, const proto::Empty&) {
   proto::GetCutResponse response;
   response.set_cut_id(tables.header.cut_id());
+  response.set_catalog_partition_count(tables.header.catalog_partition_count());
   return response;
 }
 

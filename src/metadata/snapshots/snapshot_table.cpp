@@ -38,6 +38,29 @@ bool SnapshotTable::is_awaiting_cut(VolumeId volume_id) const {
          std::ranges::count(round.failed_volume_ids(), volume_id) == 0;
 }
 
+proto::InitialSnapshotState SnapshotTable::make_initial_state() const {
+  proto::InitialSnapshotState state;
+  state.set_cut_id(header_.cut_id());
+  for (const auto& [volume_id, volume] : volumes_) {
+    for (const SnapshotId snapshot_id : volume.snapshot_ids()) {
+      SnapshotKey{volume_id, snapshot_id}.copy_to_proto(*state.add_snapshots());
+    }
+  }
+  return state;
+}
+
+void SnapshotTable::join_catalog(const proto::InitialSnapshotState& state) {
+  if (!header_.is_joining_catalog()) return;
+  header_.set_is_joining_catalog(false);
+  header_.set_cut_id(state.cut_id());
+  for (const auto& [volume_id, volume] : std::exchange(volumes_, {})) {
+    dirty_volume_ids_.insert(volume_id);
+  }
+  for (const proto::SnapshotKey& key : state.snapshots()) {
+    change_volume(key.volume_id()).add_snapshot_ids(key.snapshot_id());
+  }
+}
+
 void SnapshotTable::prepare_round(const proto::SnapshotRound& round) {
   if (round.round_id() <= std::max(header_.cut_id(), header_.snapshot_round().round_id())) return;
   raise_cut_id(round.round_id() - 1);

@@ -47,6 +47,11 @@ class SnapshotTable {
   // Returns whether the volume is in the prepared round, and has not failed in it.
   bool is_awaiting_cut(VolumeId volume_id) const;
 
+  // Returns the argument of another partition's join_catalog().
+  proto::InitialSnapshotState make_initial_state() const;
+  // Has no effect unless the header has `is_joining_catalog`, which implies that no inode exists.
+  void join_catalog(const proto::InitialSnapshotState& state);
+
   // These are idempotent, and ignore a request of an earlier round.
   void prepare_round(const proto::SnapshotRound& round);
   void raise_cut_id(SnapshotId cut_id);

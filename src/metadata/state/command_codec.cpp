@@ -20,11 +20,12 @@ std::string encode_segment_command(std::string_view command) {
 }
 
 std::string encode_fence_command(Epoch epoch, const proto::NamespaceRepairState& repair_state,
-                                 bool discards_write_leases) {
+                                 bool discards_write_leases, uint32_t allocatable_partition_count) {
   proto::PartitionCommand command;
   command.set_fence_epoch(epoch);
   *command.mutable_namespace_repair() = repair_state;
   command.set_discards_write_leases(discards_write_leases);
+  command.set_allocatable_partition_count(allocatable_partition_count);
   return encode_partition_command(command);
 }
 

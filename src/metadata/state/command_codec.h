@@ -28,8 +28,10 @@ std::string encode_segment_command(std::string_view command);
 // It releases all file locks, because their records may be older than what their clients know.
 // A pending `repair_state` binds the partition before it serves any request.
 // A restore discards write leases, whose uncommitted writes are later than the backup.
+// Unless `allocatable_partition_count` is 0, the partitions from that id on join the catalog again.
 std::string encode_fence_command(Epoch epoch, const proto::NamespaceRepairState& repair_state = {},
-                                 bool discards_write_leases = false);
+                                 bool discards_write_leases = false,
+                                 uint32_t allocatable_partition_count = 0);
 
 std::string encode_success(const google::protobuf::MessageLite& response);
 std::string encode_failure(const Error& error);

@@ -162,10 +162,14 @@ std::string Partition::apply_partition_command(const Command& command) {
         tables.header.set_generation_floor(uint64_t{command.fence_epoch()} << 24);
         segment_table_.invalidate_locations();
       }
-      fence_snapshot_rounds(tables);
+      fence_snapshot_rounds(tables, command.allocatable_partition_count());
       return encode_empty_success();
     case Command::kRaiseFormatVersion:
       tables.raise_format_version(command.raise_format_version());
+      return encode_empty_success();
+    case Command::kRaiseMergeCursor:
+      tables.header.set_merge_cursor(
+          std::max(tables.header.merge_cursor(), command.raise_merge_cursor()));
       return encode_empty_success();
     case Command::kCountUsage:
       return encode_empty_success();

@@ -114,6 +114,9 @@ void register_creator(const Mutation& mutation, InodeUpdate& inode) {
 Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
                           const MutationTargets& targets, Step& step) {
   if (step.kind() == Step::NEW_INODE) {
+    if (tables.header.is_joining_catalog()) {
+      return make_error(ErrorCode::kConflict, "partition {} is being added", tables.partition_id);
+    }
     const bool creates_volume = mutation.request.create_inode().creates_volume();
     if (!creates_volume) QFS_RETURN_IF_ERROR(tables.quotas.check_creation(step.attributes()));
     InodeUpdate inode = InodeUpdate::create_inode(tables, step.attributes());

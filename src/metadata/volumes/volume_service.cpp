@@ -108,6 +108,7 @@ Task<Result<proto::GetUsageResponse>> handle_get_usage(Replica&, Partition& part
   }
   const PartitionTables& tables = partition.get_tables();
   Result<proto::GetUsageResponse> response = tables.usage.get_usage(request);
+  if (response) response->set_catalog_partition_count(tables.header.catalog_partition_count());
   if (response && request.has_volume_id()) {
     response->set_preserved_bytes(tables.snapshots.get_preserved_bytes(request.volume_id()));
   }

@@ -25,6 +25,7 @@ AUDIT_AGE_SECONDS = 60
 DEPOSITION_COUNT = 5
 SHARD_COUNT = 14
 VOTER_COUNT = 9
+MAX_PARTITION_COUNT = 16
 # An epoch closes in this time.
 ABSENCE_SECONDS = 10
 # More than the losses that a segment tolerates.
@@ -75,6 +76,7 @@ class FaultInjector:
             "gc": self._run_reclamation,
             "backup": self._back_up_metadata,
             "drain": self._drain_node,
+            "add_partitions": self._add_partitions,
             "rack_maintenance": self._maintain_rack,
         }
         if self._cluster.disk_count > 1:
@@ -345,9 +347,27 @@ class FaultInjector:
             self._cluster.run_command("admin", "drain", name)
             self._cluster.run_command("admin", "drain", name, "--cancel")
 
-    def _maintain_rack(self) -> None:
+    def _ensure_upgraded(self) -> None:
         if self._cluster.get_status()["cluster_version"] == 1:
             self._upgrade_cluster()
+
+    def _add_partitions(self) -> None:
+        """The first addition is recorded as no fault, so it excuses no failed write."""
+        self._ensure_upgraded()
+        if len(self._cluster.get_status()["partitions"]) >= MAX_PARTITION_COUNT:
+            return
+        self._cluster.run_command("admin", "partitions", "add", 2)
+        nodes = self._choose_nodes(2)
+        self._cluster.run_command("admin", "partitions", "add", 2, "--no-wait")
+        time.sleep(self._random.uniform(0, 0.5))
+        with self._record_fault("kill", nodes), self._stop_nodes(nodes):
+            self._hold_fault()
+        wait_until(lambda: self._cluster.get_status().get("pending_partition_count") == 0,
+                   "the added partitions")
+        self._hold_fault()
+
+    def _maintain_rack(self) -> None:
+        self._ensure_upgraded()
         self._cluster.run_command("backfill", "wait")
         with self._record_fault("drain", []):
             self._cluster.run_command("admin", "maintenance", "start", RACK)

@@ -53,7 +53,9 @@ def get_client_directory(root: str, client: int) -> str:
 
 
 def get_file_path(root: str, owner: int, round_index: int, suffix: str = "") -> str:
-    return f"{get_client_directory(root, owner)}/{round_index}{suffix}"
+    # A new directory puts the file into any partition, including those that the run has added.
+    directory = f"{round_index}{suffix}.d/" if suffix in (_PRIVATE_SUFFIX, _STREAM_SUFFIX) else ""
+    return f"{get_client_directory(root, owner)}/{directory}{round_index}{suffix}"
 
 
 class RecordedFile:
@@ -255,6 +257,8 @@ def _create_files_in_turn(
     while not stop_event.is_set():
         round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
         path = get_file_path(root, client, round_index, suffix)
+        with contextlib.suppress(OSError):
+            file_system.create_directories(os.path.dirname(path))
         file = RecordedFile(file_system, recorder, root, path)
         file.open_file("x+b")
         yield file, (round_index + 1) * ROUND_SECONDS

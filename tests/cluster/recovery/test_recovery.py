@@ -184,7 +184,7 @@ def test_unusable_backup_changes_nothing(start_cluster, tmp_path):
     for message, damaged_contents in [
         ("truncated", contents[:-1]),
         ("checksum", contents[:-1] + bytes([contents[-1] ^ 1])),
-        ("format version 3", contents[:7] + b"\3" + contents[8:]),
+        ("format version 4", contents[:7] + b"\4" + contents[8:]),
         ("not a quorumfs backup", b"some other file"),
     ]:
         (tmp_path / "damaged").write_bytes(damaged_contents)

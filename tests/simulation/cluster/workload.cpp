@@ -90,11 +90,21 @@ void Workload::delete_files() {
   }
 }
 
-Task<void> Workload::create_files(Client& client) {
-  for (int i = 0; i < kDirectoryCount; ++i) {
-    const auto directory = co_await client.create_directory(kRootInodeId, std::to_string(i));
+void Workload::add_directories(int count) {
+  const std::unique_ptr<Client> client = cluster_.connect_client("verifier");
+  simulator_.run_task(simulator_.get_host("verifier"), create_directories(*client, count));
+}
+
+Task<void> Workload::create_directories(Client& client, int count) {
+  for (int i = 0; i < count; ++i) {
+    const auto directory =
+        co_await client.create_directory(kRootInodeId, std::to_string(directory_ids_.size()));
     directory_ids_.push_back(get_value(directory).handle.inode_id);
   }
+}
+
+Task<void> Workload::create_files(Client& client) {
+  co_await create_directories(client, kDirectoryCount);
   for (int i = 0; i < kClientCount; ++i) {
     const auto token =
         co_await client.create_file(directory_ids_[0], get_token_name(i), CreateMode::kExclusive);
@@ -108,7 +118,7 @@ Task<void> Workload::create_files(Client& client) {
 
 Task<Result<void>> Workload::add_file(Client& client, bool is_private) {
   Runtime& runtime = client.get_runtime();
-  const InodeId directory_id = directory_ids_[runtime.get_random_below(kDirectoryCount)];
+  const InodeId directory_id = directory_ids_[runtime.get_random_below(directory_ids_.size())];
   const std::string name = fmt::format("file-{}", ++last_id_);
   const Result<FileAttributes> created =
       co_await client.create_file(directory_id, name, CreateMode::kExclusive);
@@ -294,7 +304,7 @@ Task<void> Workload::move_token(Client& client, int index) {
   const std::set<InodeId> old_possible_ids = possible_ids;
   const InodeId source_id =
       *std::next(possible_ids.begin(), runtime.get_random_below(possible_ids.size()));
-  const InodeId destination_id = directory_ids_[runtime.get_random_below(kDirectoryCount)];
+  const InodeId destination_id = directory_ids_[runtime.get_random_below(directory_ids_.size())];
   possible_ids.insert(destination_id);
   const Result<void> result = co_await client.rename_entry(source_id, get_token_name(index),
                                                            destination_id, get_token_name(index));

@@ -38,6 +38,8 @@ class Workload {
   }
   // The deadline is not checked for writes that overlap a pause of their client.
   void set_client_paused(int index, bool is_paused);
+  // Creates `count` directories through a new client. Later files and moves use them too.
+  void add_directories(int count);
   // Lets running operations finish, and then kills the clients.
   void stop_clients();
   // Reads everything through a new client. Every read must succeed.
@@ -72,6 +74,7 @@ class Workload {
     uint64_t pause_count = 0;
   };
 
+  Task<void> create_directories(Client& client, int count);
   Task<void> create_files(Client& client);
   Task<Result<void>> add_file(Client& client, bool is_private = false);
   Task<void> run_client(int index);

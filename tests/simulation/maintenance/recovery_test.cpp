@@ -1,16 +1,13 @@
 // `admin recover` from lagging voters, and `admin restore`, with the procedures of src/admin.
 #include <gmock/gmock.h>
 
-#include <filesystem>
-
-#include "admin/backup/backup.h"
+#include "admin/procedure_resumer.h"
 #include "admin/recovery/group_recovery.h"
 #include "admin/recovery/link_count_repair.h"
-#include "admin/recovery/repair_resumer.h"
 #include "client/sessions/file_watcher.h"
 #include "cluster/namespace_repair_state.h"
 #include "protocol/replication_methods.h"
-#include "simulation/maintenance/separate_groups_fixture.h"
+#include "simulation/maintenance/administration_fixture.h"
 
 namespace quorumfs {
 namespace {
@@ -18,7 +15,7 @@ namespace {
 constexpr PartitionId kHealthy = 0;
 constexpr PartitionId kRecovered = 1;
 
-class RecoveryTest : public SeparateGroupsFixture {
+class RecoveryTest : public AdministrationFixture {
  protected:
   // Selects four followers of kRecovered as the voters that will lag and survive.
   void start_cluster_and_select_voters() {
@@ -30,8 +27,6 @@ class RecoveryTest : public SeparateGroupsFixture {
       lagging_indexes_.push_back(index);
       return true;
     });
-    admin_.emplace(simulator_.get_host("administrator"), administrator_->get_rpc_client(),
-                   get_view(), *group_client_, [](std::string_view) {});
   }
 
   // Leaves the namespace repair pending, like a command that is interrupted.
@@ -40,7 +35,7 @@ class RecoveryTest : public SeparateGroupsFixture {
     start_nodes(lagging_indexes_);
     simulator_.run_for(6s);
     ASSERT_TRUE(is_ok(run_as_administrator(
-        recover_partition(*admin_, kRecovered, /*discards_unresponsive_members=*/true))));
+        recover_partition(get_admin(), kRecovered, /*discards_unresponsive_members=*/true))));
   }
 
   // Returns a file with the second name "/link", whose link count the recovery has undone.
@@ -67,9 +62,9 @@ class RecoveryTest : public SeparateGroupsFixture {
     crash_nodes(lost_indexes_);
     start_nodes(lagging_indexes_);
     simulator_.run_for(2s);
-    ASSERT_TRUE(is_ok(run_as_administrator(recover_controller(*admin_, ""))));
+    ASSERT_TRUE(is_ok(run_as_administrator(recover_controller(get_admin(), ""))));
     simulator_.run_for(6s);
-    ASSERT_TRUE(is_ok(run_as_administrator(recover_partition(*admin_, kRecovered, true))));
+    ASSERT_TRUE(is_ok(run_as_administrator(recover_partition(get_admin(), kRecovered, true))));
     simulator_.run_for(5s);
   }
 
@@ -77,7 +72,6 @@ class RecoveryTest : public SeparateGroupsFixture {
 
   std::vector<int> lagging_indexes_;
   std::vector<int> lost_indexes_;
-  std::optional<AdminContext> admin_;
 };
 
 enum class Rewrite { kCompaction, kMerge };
@@ -276,17 +270,46 @@ TEST_F(RecoveryTest, ControllerFinishesTheRepairOfAnInterruptedCommand) {
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
 }
 
+TEST_F(RecoveryTest, ControllerStartsTheLineageThatAnInterruptedCommandAnnounced) {
+  start_cluster_and_select_voters();
+  write_segment(kHealthy, {{"file", kRecovered}});
+  simulator_.run_for(1s);
+  crash_nodes(lost_indexes_);
+  simulator_.run_for(6s);
+  interrupt_command(recover_partition(get_admin(), kRecovered, false),
+                    [&] { return has_pending_repair(); });
+  ASSERT_THAT(list_new_lineage_nodes(kRecovered), testing::IsEmpty());
+  ASSERT_TRUE(wait_until([&] { return !has_pending_repair(); }, 2min));
+  append_to_file("file", 100);
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(RecoveryTest, ControllerDoesNotReplaceALineageThatHasAcceptedChanges) {
+  start_cluster_and_select_voters();
+  undo_link_count();
+  append_to_file("file", 100);
+  const std::vector<int> stopped_indexes = list_new_lineage_nodes(kRecovered);
+  const uint64_t lineage = get_view().find_group(kRecovered)->lineage();
+  crash_nodes(stopped_indexes);
+  start_nodes(lost_indexes_);
+  simulator_.run_for(2 * ProcedureResumer::kTakeoverTimeout);
+  EXPECT_EQ(get_view().find_group(kRecovered)->lineage(), lineage);
+  start_nodes(stopped_indexes);
+  simulator_.run_for(5s);
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(RecoveryTest, ControllerLeavesTheRepairToARunningCommand) {
   start_cluster_and_select_voters();
   undo_link_count();
   const auto run_command = [&]() -> Task<void> {
-    TaskScope scope(admin_->runtime);
-    scope.spawn(postpone_repair_takeover(*admin_));
-    co_await admin_->runtime.sleep_for(3 * RepairResumer::kTakeoverTimeout);
+    TaskScope scope(get_admin().runtime);
+    scope.spawn(postpone_procedure_takeover(get_admin()));
+    co_await get_admin().runtime.sleep_for(3 * ProcedureResumer::kTakeoverTimeout);
   };
   run_as_administrator(run_command());
   EXPECT_TRUE(has_pending_repair());
-  EXPECT_TRUE(is_ok(run_as_administrator(repair_link_counts(*admin_, kRecovered))));
+  EXPECT_TRUE(is_ok(run_as_administrator(repair_link_counts(get_admin(), kRecovered))));
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
 }
 
@@ -294,17 +317,49 @@ TEST_F(RecoveryTest, RestoreReturnsRemovedAndCompactedFiles) {
   start_cluster_and_select_voters();
   write_marked_segment(kHealthy, {{"kept", kRecovered}, {"removed", kHealthy}});
   const auto backed_up_files = files_;
-  const std::string backup_path = fmt::format("{}/backup.{}", testing::TempDir(), getpid());
-  ASSERT_TRUE(is_ok(run_as_administrator(
-      quorumfs::create_backup(*admin_, backup_path, {.retention_seconds = 3600}))));
+  ASSERT_TRUE(is_ok(write_backup_file("backup")));
   remove_file("removed");
   EXPECT_TRUE(is_ok(run_reclamation()));
-  EXPECT_TRUE(is_ok(run_as_administrator(restore_backup(*admin_, backup_path, false, {}))));
-  std::filesystem::remove(backup_path);
+  EXPECT_TRUE(is_ok(run_as_administrator(start_restore("backup"))));
   files_ = backed_up_files;
   EXPECT_TRUE(are_files_intact());
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
 }
+
+enum class RestoreStep { kSuspended, kSwitchAnnounced, kPartitionSwitched };
+
+class InterruptedRestoreTest : public RecoveryTest,
+                               public testing::WithParamInterface<RestoreStep> {
+ protected:
+  bool is_suspended() { return get_view().get_map()->are_partitions_suspended(); }
+
+  bool has_reached_step() {
+    if (GetParam() == RestoreStep::kSuspended) return is_suspended();
+    if (GetParam() == RestoreStep::kSwitchAnnounced)
+      return get_view().find_group(0)->lineage() != 0;
+    return !list_new_lineage_nodes(0).empty();
+  }
+};
+
+TEST_P(InterruptedRestoreTest, NewLeaderOfTheControllerEndsTheSuspension) {
+  start_cluster_and_select_voters();
+  write_segment(kHealthy, {{"first", kRecovered}, {"second", kHealthy}});
+  const auto backed_up_files = files_;
+  ASSERT_TRUE(is_ok(write_backup_file("backup")));
+  for (const char* name : {"first", "second"}) write_file(name, 0, 100);
+  interrupt_command(start_restore("backup"), [&] { return has_reached_step(); });
+  crash_nodes({get_leader_index(kControllerGroupId)});
+  ASSERT_TRUE(is_suspended());
+  ASSERT_TRUE(wait_until([&] { return !is_suspended(); }, 1min));
+  if (GetParam() != RestoreStep::kSuspended) files_ = backed_up_files;
+  append_to_file("third", 100);
+  EXPECT_TRUE(are_files_intact());
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, InterruptedRestoreTest,
+                         testing::Values(RestoreStep::kSuspended, RestoreStep::kSwitchAnnounced,
+                                         RestoreStep::kPartitionSwitched));
 
 }  // namespace
 }  // namespace quorumfs

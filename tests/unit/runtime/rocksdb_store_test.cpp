@@ -29,7 +29,9 @@ namespace {
 // Writes the even keys below 2 * `key_count` into one table file of the last level, where a
 // compaction would put them. Filters of level 0 are pinned in the cache.
 void create_database(const std::string& directory, uint64_t key_count) {
-  const rocksdb::Options options = create_rocksdb_options();
+  rocksdb::Options options = create_rocksdb_options();
+  // With Zstandard, these keys would fit into a few disk reads.
+  options.bottommost_compression = options.compression;
   rocksdb::DB* opened = nullptr;
   ASSERT_TRUE(rocksdb::DB::Open(options, directory, &opened).ok());
   const std::unique_ptr<rocksdb::DB> database(opened);

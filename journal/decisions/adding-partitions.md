@@ -1,0 +1,29 @@
+# Adding partitions to a running cluster
+
+## Problem
+
+The number of partitions was fixed at bootstrap. A leader saturates near 20,000 log entries per second, so that number capped a cluster for life.
+Much code also assumed that its list of partitions was complete. Reclamation deletes a segment when all partitions of *its* map have no reference.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Split a partition by id prefix | Rejected. It moves live inodes, locks, sessions and transactions between logs |
+| Keep new groups outside `partition_count` until they run | Rejected. Reclamation would not wait for their start, but every leader task would have to handle its own id being out of range |
+| Found the group on all nine members, as bootstrap does | Rejected. A repetition cannot tell a member that has lost its disk from one that was never founded |
+| Import on one member, and promote the others | Chosen. Restore has the same steps |
+
+## Decisions
+
+- **Each import gets a new lineage.** A new leader of the controller cannot know whether its predecessor's import arrived. Two founders in one lineage would be two groups.
+- **The map records that the groups have started.** Without that stage, a group could be founded again after it had joined the snapshot catalog. A deposed leader of partition 0 could then give it an old list of snapshots.
+- **The adder promotes the members itself.** The replica mover would use 16 map versions per group, and every version goes to every client.
+- **No fence.** The first plan reused the fence of a restore. It makes inode numbers exceed 32 bits, and has each new leader list fragments on all storage nodes. A new partition needs only a commit watermark.
+  The fence stays for a cluster whose controller was recovered, where the partition may have existed before.
+- **The cap on the closed epoch protects marking.** `WatermarkCache` counts unknown partitions with a watermark of the map's epoch plus 2.
+- **A backup omits partitions that are not allocatable.** Refusing backups during an addition was simpler, but one node that is down among nine would then stop all backups.
+
+## Found on the way
+
+The replica mover identified groups by their index in the map. The controller's index changes with an addition, so a running step would have changed another group's record. It now uses ids.

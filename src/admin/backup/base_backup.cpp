@@ -1,0 +1,56 @@
+#include "admin/backup/base_backup.h"
+
+#include <filesystem>
+
+#include "replication/snapshot_page.h"
+
+namespace quorumfs {
+
+Result<std::unique_ptr<BaseBackup>> BaseBackup::open(const std::string& path,
+                                                     const std::string& new_path,
+                                                     uint64_t cluster_id) {
+  using Path = std::filesystem::path;
+  QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
+  if (reader.get_header().cluster_id() != cluster_id) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster, {:016x}",
+                      path, reader.get_header().cluster_id());
+  }
+  if (std::error_code error; !std::filesystem::equivalent(
+          Path(path).parent_path() / ".", Path(new_path).parent_path() / ".", error)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} and its base {} must be in one directory",
+                      new_path, path);
+  }
+  auto base = std::make_unique<BaseBackup>(std::move(reader), Path(path).filename());
+  while (true) {
+    const uint64_t offset = base->reader_.get_offset();
+    QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, base->reader_.read_page());
+    if (!page) return base;
+    if (page->records().empty()) continue;
+    auto& offsets = base->page_offsets_[page->partition_id()];
+    // The first page also covers all lower keys.
+    offsets.emplace(offsets.empty() ? "" : page->records(0).key(), offset);
+  }
+}
+
+void BaseBackup::add_reference(proto::BackupHeader& new_header) const {
+  new_header.set_base_file_name(file_name_);
+  new_header.set_base_backup_id(get_backup_identity(reader_.get_header()));
+}
+
+Result<BaseBackup::Page> BaseBackup::read_page(PartitionId partition_id,
+                                               const std::string& start_key) {
+  Page page;
+  const auto& offsets = page_offsets_[partition_id];
+  if (offsets.empty()) return page;
+  const auto next = offsets.upper_bound(start_key);
+  page.offset = std::prev(next)->second;
+  QFS_ASSIGN_OR_RETURN(page.contents, reader_.read_page_at(page.offset));
+  for (const proto::KeyValueRecord& record : page.contents.records()) {
+    if (record.key() >= start_key) *page.known_records.add_records() = record;
+  }
+  page.request.set_known_records_hash(hash_encoded_records(page.known_records.SerializeAsString()));
+  if (next != offsets.end()) page.request.set_end_key(next->first);
+  return page;
+}
+
+}  // namespace quorumfs

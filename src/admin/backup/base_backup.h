@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "admin/backup/backup_file.h"
+#include "common/ids.h"
+
+namespace quorumfs {
+
+// The earlier backup with which an incremental one is compared. Calls block.
+class BaseBackup {
+ public:
+  struct Page {
+    proto::BackupPage contents;
+    uint64_t offset = 0;
+    // Those of `contents` from the start key on.
+    proto::KeyValueRecordList known_records;
+    // Has the end_key of the page's key range, and the hash of `known_records`.
+    proto::ReadSnapshotRequest request;
+  };
+
+  // Reads the whole file. Errors: those of BackupReader; kInvalidArgument (another cluster's
+  // backup, or one in another directory than `new_path`).
+  static Result<std::unique_ptr<BaseBackup>> open(const std::string& path,
+                                                  const std::string& new_path, uint64_t cluster_id);
+  BaseBackup(BackupReader reader, std::string file_name)
+      : reader_(std::move(reader)), file_name_(std::move(file_name)) {}
+
+  void add_reference(proto::BackupHeader& new_header) const;
+  // Returns the page whose key range has `start_key`, or an empty one for an added partition.
+  Result<Page> read_page(PartitionId partition_id, const std::string& start_key);
+
+ private:
+  BackupReader reader_;
+  const std::string file_name_;
+  // By partition and first key.
+  std::map<PartitionId, std::map<std::string, uint64_t>> page_offsets_;
+};
+
+}  // namespace quorumfs
