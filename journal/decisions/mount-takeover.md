@@ -25,3 +25,10 @@ A crashed process is not covered. That would need a copy of the state outside th
 
 - The first version opened the mount point to name its socket, after `setsid`. That deadlocked `x-systemd.automount`. The test host has no autofs, so a test now checks the process's system calls.
 - After a reload, `systemctl stop` sent SIGKILL at once, because systemd was not yet the parent of the process that had reported `MAINPID`. A takeover now forks twice.
+
+## Stress
+
+Ten files of mount tests, with the mapping fuzzer and those of AIO and io_uring, ran while both mounts were taken over in a loop. No test and none of the 1,342 takeovers failed.
+The command took 202 ms in the median and 934 ms at most, on a loaded host.
+
+The pause grows by 4 us per node. A remount would evict the unused ones first, but it also waits for the predecessor's page writes while it holds the superblock's lock. It was not built.

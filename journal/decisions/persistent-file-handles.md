@@ -18,3 +18,5 @@ The kernel assigns the lowest free number, so `-o device_minor` occupies the low
 `DentryState::has_name()` excludes them.
 
 **Tests.** `test_file_handles.py`, and `test_nfs_gateway.py` with Debian's Ganesha and libnfs.
+The NFS 4.1 client of Linux 6.1.197 ran once per case in a virtual machine. With the second gateway started 15 s after the first was killed, it kept its open file, lock and working directory.
+After 3 s, it lost the lock and got `EIO`, presumably because the dead mount still held that lock.

@@ -16,4 +16,5 @@ Polling stops 30 s after the last request. A replaced file is retained for 8 s, 
 
 **Limits.** A file with several hard links is missed if another of its names is looked up before the next poll. So is a namespace without a process.
 
-**Tests.** `test_related_mounts.py`. Its nested mount needs an old kernel to fail: it ran on Debian's 6.1.197 under QEMU.
+**Tests.** `test_related_mounts.py`. Its nested mount needs an old kernel to fail: it failed on Debian's 6.1.197 under QEMU before the change.
+Afterwards the emulated nodes were too slow for its set-up, so the same steps ran from a script against nodes outside the virtual machine, and kept the mount.
