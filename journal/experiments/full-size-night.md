@@ -10,3 +10,4 @@
    The floor program on the same machines, a trace of both rounds, and a layout with half as many peers answer it.
 4. The floor is as slow as we are, and fewer machines are slower still. Is the limit that of each machine, so that more machines would remove it, or that of the whole pool?
    The floor program alone, between 18 larger and 100 small machines, answers it for a fiftieth of the cost of trying.
+5. The limit is each machine's. With three nodes per storage machine and 25 clients per generator, do all five phases meet their goals?
