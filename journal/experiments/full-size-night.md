@@ -11,3 +11,5 @@
 4. The floor is as slow as we are, and fewer machines are slower still. Is the limit that of each machine, so that more machines would remove it, or that of the whole pool?
    The floor program alone, between 18 larger and 100 small machines, answers it for a fiftieth of the cost of trying.
 5. The limit is each machine's. With three nodes per storage machine and 25 clients per generator, do all five phases meet their goals?
+6. Half of the slowest commits were beside an election. Do a memory of demotions, or a longer takeover timeout, lower the p99? The simulator's model of stolen time has no
+   evidence behind it, so several small clusters run at once on the same noisy machines.
