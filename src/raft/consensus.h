@@ -48,10 +48,6 @@ class Consensus {
   uint64_t request_read();
   // Until `end_time`, this replica hands leadership over, and campaigns only if no other does.
   void demote_until(TimePoint end_time);
-  bool is_demoted() const { return context_.now < demotion_end_time_; }
-  // `score` is the number of seconds for which this node's replicas have recently been demoted.
-  // Leaders prefer successors with a low one.
-  void set_demotion_score(uint32_t score) { demotion_score_ = score; }
   // Replaces the log. The owner must replace the state machine, and make both durable before it
   // next calls take_write(). Returns false, and does nothing, if the snapshot is not needed.
   bool install_snapshot(const proto::SnapshotMetadata& snapshot);
@@ -113,6 +109,7 @@ class Consensus {
   // consensus.cpp
   void enter_term(uint64_t term);
   void become_follower();
+  bool is_demoted() const { return context_.now < demotion_end_time_; }
   bool has_live_leader() const;
   void advance_leader();
   // Returns true if it sent a request.
@@ -177,7 +174,6 @@ class Consensus {
   // Until then the leader counts as live, and pre-votes and recovery polls are ignored.
   TimePoint leader_expiry_time_;
   TimePoint demotion_end_time_;
-  uint32_t demotion_score_ = 0;
   bool has_postponed_election_ = false;
   int campaign_count_ = 0;
   // The terms in which this replica has voted since it last knew a leader.

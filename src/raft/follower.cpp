@@ -128,7 +128,6 @@ Message& Consensus::add_append_response(NodeId leader_id, uint64_t sequence, uin
   response.set_is_recovering(is_recovering_);
   response.set_is_demoted(is_demoted());
   response.set_follower_time_us(encode_time(context_.now));
-  response.set_demotion_score(demotion_score_);
   response.set_is_saturated(is_saturated_ || context_.now < reported_saturation_end_time_);
   return response;
 }

@@ -11,8 +11,6 @@ constexpr size_t kMaxPendingReads = 1024;
 constexpr Duration kActivityDuration = 200ms;
 // A follower is slow if its response time exceeds twice the median by this much.
 constexpr Duration kResponseTimeMargin = 3ms;
-// By which the score of a steady follower may exceed the median.
-constexpr uint32_t kDemotionScoreMargin = 1;
 constexpr size_t kMaxHeartbeatBatchesInFlight = 16;
 }  // namespace
 
@@ -99,7 +97,6 @@ void Leader::handle_append_response(NodeId sender_id, const Message& response) {
   }
   follower->is_recovering &= response.is_recovering();
   follower->is_demoted = response.is_demoted();
-  follower->demotion_score = response.demotion_score();
   follower->is_saturated = response.is_saturated();
   follower->silent_time = 0s;
   follower->clock_offset = decode_time(response.follower_time_us()) - context_.now;
@@ -161,6 +158,7 @@ void Leader::handle_heartbeat_timer() {
     follower.needs_message |= context_.now - follower.last_send_time >= interval / 2;
     follower.silent_time += interval;
     follower.lagging_time += interval;
+    follower.peak_response_time = follower.response_timer.get_peak_time(context_.now);
     if (follower.match_index >= follower.expected_index) {
       follower.expected_index = context_.state.get_commit_index();
       follower.lagging_time = 0s;
@@ -170,7 +168,6 @@ void Leader::handle_heartbeat_timer() {
   }
   has_quorum_ = responsive_count >= get_quorum_size(log_.get_membership());
   peak_round_trip_ = compute_voter_median(&ResponseTimer::get_peak_time);
-  mark_steady_followers();
   select_eager_followers();
   schedule_heartbeat();
 }
@@ -236,7 +233,7 @@ void Leader::confirm_reads() {
 void Leader::select_successors() {
   const Duration max_response_time = get_max_response_time();
   const auto get_suitability = [&](const Follower& follower) {
-    return is_fast_candidate(follower, max_response_time) ? 1 + follower.is_steady : 0;
+    return is_fast_candidate(follower, max_response_time) ? 1 + is_steady(follower) : 0;
   };
   for (uint32_t rank = 1; rank <= kSuccessorCount; ++rank) {
     const auto current = std::ranges::find(followers_, rank, &Follower::successor_rank);
@@ -424,16 +421,8 @@ bool Leader::is_fast_candidate(const Follower& follower, Duration max_response_t
 }
 
 // A starved node is fast between its stalls.
-void Leader::mark_steady_followers() {
-  absl::InlinedVector<uint32_t, 16> scores{0};
-  for (const Follower& follower : followers_) scores.push_back(follower.demotion_score);
-  const auto median_score = scores.begin() + scores.size() / 2;
-  std::ranges::nth_element(scores, median_score);
-  for (Follower& follower : followers_) {
-    follower.is_steady = follower.demotion_score <= *median_score + kDemotionScoreMargin &&
-                         follower.response_timer.get_peak_time(context_.now) <=
-                             2 * peak_round_trip_ + kResponseTimeMargin;
-  }
+bool Leader::is_steady(const Follower& follower) const {
+  return follower.peak_response_time <= 2 * peak_round_trip_ + kResponseTimeMargin;
 }
 
 bool Leader::has_slow_disk() const {
@@ -491,7 +480,7 @@ std::vector<NodeId> Leader::get_fast_transfer_targets() const {
   const Duration max_response_time = get_max_response_time();
   std::vector<NodeId> node_ids;
   for (const Follower& follower : followers_) {
-    if (is_fast_candidate(follower, max_response_time) && follower.is_steady) {
+    if (is_fast_candidate(follower, max_response_time) && is_steady(follower)) {
       node_ids.push_back(follower.node_id);
     }
   }

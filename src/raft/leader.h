@@ -82,7 +82,6 @@ class Leader {
     uint32_t successor_rank = 0;
     bool is_demoted = false;
     bool is_saturated = false;
-    uint32_t demotion_score = 0;
     bool is_recovering = false;
     bool needs_message = false;
     // It has needed a snapshot, and has not been sent the end of the log since.
@@ -104,7 +103,8 @@ class Leader {
     // Its clock at the last response, less this replica's at the arrival.
     std::optional<Duration> clock_offset;
     ResponseTimer response_timer;
-    bool is_steady = true;
+    // At the last heartbeat, like `peak_round_trip_`.
+    Duration peak_response_time{0};
     // Counted in heartbeat intervals, so that a pause of the leader does not add to them.
     Duration silent_time{0};
     Duration lagging_time{0};
@@ -135,7 +135,7 @@ class Leader {
   Duration compute_voter_median(Duration (ResponseTimer::*get_time)(TimePoint) const) const;
   // Returns the response time above which a follower is slow compared with the others.
   Duration get_max_response_time() const;
-  void mark_steady_followers();
+  bool is_steady(const Follower& follower) const;
   bool is_fast_candidate(const Follower& follower, Duration max_response_time) const;
   // Returns the highest value that a quorum has reached, given the leader's own.
   uint64_t get_quorum_value(uint64_t Follower::* member, uint64_t own_value) const;

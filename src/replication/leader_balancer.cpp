@@ -25,8 +25,6 @@ constexpr Duration kRoundTripMargin = 2ms;
 constexpr int kSlowSampleCount = 3;
 // In demotion periods. Slowness that has lasted for seconds usually lasts longer.
 constexpr int kSlowDemotionFactor = 3;
-// Per sample, which halves the score in 30 s.
-constexpr double kDemotionScoreDecay = 0.977;
 
 double compute_cost(uint32_t group_count, double requests_per_second) {
   return group_count * kIdleGroupCost + requests_per_second;
@@ -195,24 +193,9 @@ void LeaderBalancer::hand_over_if_slow() {
                                    kSlowDemotionFactor * environment_.options.demotion_period);
 }
 
-// A demotion concerns one group, but its cause is usually the node.
-void LeaderBalancer::update_demotion_score() {
-  const auto is_demoted = [](const auto& item) {
-    return item.second->get_consensus().is_demoted();
-  };
-  const uint32_t old_score = demotion_score_;
-  demotion_score_ = demotion_score_ * kDemotionScoreDecay +
-                    std::ranges::any_of(replicas_.get_replicas(), is_demoted);
-  if (old_score == 0 && demotion_score_ < 1) return;
-  for (const auto& [group_id, replica] : replicas_.get_replicas()) {
-    replica->update_consensus().set_demotion_score(demotion_score_);
-  }
-}
-
 // Chooses the move that lowers the higher cost of its two nodes most.
 void LeaderBalancer::balance_leaders() {
   update_request_rates();
-  update_demotion_score();
   if (is_in_maintenance(environment_.node_id)) return transfer_leaders_out_of_rack();
   hand_over_if_slow();
   if (!environment_.options.is_leader_balancing_enabled) return;

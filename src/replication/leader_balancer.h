@@ -47,7 +47,6 @@ class LeaderBalancer {
   void relieve_request_queue();
   bool is_slower_than_other_leaders();
   void hand_over_if_slow();
-  void update_demotion_score();
 
   ReplicaEnvironment& environment_;
   Runtime& runtime_;
@@ -69,7 +68,6 @@ class LeaderBalancer {
   // AdmissionQueue::get_turn_count() at `window_start_time_`.
   uint64_t window_start_turn_count_ = 0;
   int slow_sample_count_ = 0;
-  double demotion_score_ = 0;
 };
 
 }  // namespace quorumfs

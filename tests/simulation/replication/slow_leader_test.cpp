@@ -311,19 +311,6 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
   EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
 }
 
-TEST_P(SlowLeaderTest, DeposedNodeReceivesNoGroupForAMinute) {
-  ReplicatedCluster cluster(GetParam(), kVoterCount);
-  cluster.simulator.run_for(10s);
-  const NodeId node_id = cluster.find_leader(0);
-  cluster.get_host(node_id).set_network_delay(100ms);
-  cluster.simulator.run_for(500ms);
-  cluster.get_host(node_id).set_network_delay(0ms);
-  cluster.simulator.run_for(60s);
-  EXPECT_EQ(cluster.get_metric(node_id, "raft_leaders"), 0);
-  cluster.simulator.run_for(30s);
-  EXPECT_EQ(cluster.get_metric(node_id, "raft_leaders"), 1);
-}
-
 // A moved group must not seem busier than those whose averages still include the idle time.
 TEST_P(SlowLeaderTest, TakeoverAfterAStepOfTheLoadCausesNoCascadeOfTransfers) {
   constexpr int kGroupCount = 2 * kVoterCount;
