@@ -164,6 +164,10 @@ class DiffSearch {
   }
 
   Task<Result<void>> compare_extents() {
+    // An inode without a link is not preserved, so it can disappear from a snapshot.
+    std::erase_if(remapped_ids_, [&](InodeId inode_id) {
+      return std::ranges::any_of(diff_.inodes.at(inode_id).links, &std::set<DiffLink>::empty);
+    });
     co_return co_await run_until_error(
         remapped_ids_.size(), kQueryConcurrency, [&](size_t index) -> Task<Result<void>> {
           QFS_CO_ASSIGN_OR_RETURN(

@@ -2,13 +2,15 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "metadata/partition_service.h"
 #include "metadata/snapshots/snapshot_operations.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kCheckTimeout = 100ms;
+constexpr Duration kMinCheckTimeout = 100ms;
 // A mutation with less time left may need all of it for a failover.
 constexpr Duration kMinRemainingTime = 700ms;
 
@@ -18,9 +20,15 @@ Task<void> CutChecker::check_mutation(proto::PartitionCommand& command, Deadline
   if (!find_unchecked_volume(partition_.get_tables(), command)) co_return;
   const SnapshotId round_id = partition_.get_tables().header.snapshot_round().round_id();
   const TimePoint now = partition_.get_runtime().get_time();
+  // With a fixed timeout, no round would succeed while partition 0 is distant or busy.
+  if (std::exchange(timed_round_id_, round_id) != round_id)
+    check_timeout_ = 2 * std::exchange(max_check_duration_, 0s);
   bool is_checked = cut_id_ >= round_id;
   if (!is_checked && deadline - now >= kMinRemainingTime) {
-    is_checked = co_await refresh_cut_id(now + kCheckTimeout);
+    const Duration max_timeout = deadline - now - kMinRemainingTime + kMinCheckTimeout;
+    is_checked =
+        co_await refresh_cut_id(now + std::clamp(check_timeout_, kMinCheckTimeout, max_timeout));
+    max_check_duration_ = std::max(max_check_duration_, partition_.get_runtime().get_time() - now);
   }
   command.set_cut_id(cut_id_);
   command.set_skips_cut_check(!is_checked);

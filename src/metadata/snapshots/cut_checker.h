@@ -25,6 +25,10 @@ class CutChecker {
 
   PartitionService& partition_;
   SnapshotId cut_id_ = 0;
+  // The timeout of a round is twice the longest check of the preceding one.
+  SnapshotId timed_round_id_ = 0;
+  Duration max_check_duration_{0};
+  Duration check_timeout_{0};
   // Queries are numbered from 1.
   uint64_t started_query_count_ = 0;
   uint64_t last_successful_query_ = 0;

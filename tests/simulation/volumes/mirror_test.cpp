@@ -112,6 +112,24 @@ TEST_F(SnapshotDiffTest, ChangesOnSeveralPagesOfADirectoryAreListedOnce) {
   EXPECT_EQ(changes.size(), kFileCount + 1);
 }
 
+// The inode of an unlinked file is visible in a later snapshot until its retention ends.
+TEST_F(SnapshotDiffTest, DiffSucceedsWhileAnUnlinkedFileIsDeleted) {
+  const FileHandle file = add_file("/show/file", 10);
+  for (const bool is_old : {true, false}) {
+    get_value(run_task(client->write_file(file, 0, Buffer::copy_from("y"))));
+    get_value(run_task(client->set_attributes(file, {.mtime_ns = 1})));
+    if (!is_old) remove_file("/show/file");
+    take_snapshot(is_old ? "old" : "new");
+  }
+  // At the deletion, each of the diffs has reached another request.
+  simulator.get_host("client").set_network_delay(20ms);
+  run_task(run_concurrently(16, [&](size_t index) -> Task<void> {
+    co_await client->get_runtime().sleep_for(index * 20ms);
+    while (co_await client->get_attributes(file))
+      EXPECT_TRUE(is_ok(co_await list_snapshot_changes(*client, volume_id, "old", "new")));
+  }));
+}
+
 class RandomMirrorTest : public testing::WithParamInterface<uint64_t>, public SnapshotDiffTest {
  protected:
   // One process of `quorumfs mirror`.

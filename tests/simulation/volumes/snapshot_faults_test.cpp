@@ -1,6 +1,7 @@
 // Snapshots of a volume whose writers depend on each other, with failovers in each step of a round.
 #include "client/snapshots/snapshot_reader.h"
 #include "client/snapshots/snapshots.h"
+#include "io/runtime/concurrent_loop.h"
 #include "metadata/state/partition.h"
 #include "simulation/volumes/volume_fixture.h"
 #include "support/seeds.h"
@@ -156,6 +157,20 @@ TEST_P(SnapshotFaultsTest, SnapshotsWithoutFaultsAreConsistentAndFailNoWrite) {
   }
   EXPECT_EQ(failed_write_count, 0);
   check_final_state();
+}
+
+TEST_P(SnapshotFaultsTest, SnapshotSucceedsWhileEveryCheckOfTheCutIsSlow) {
+  for (int index = 0; index < cluster.get_node_count(); ++index)
+    cluster.get_host(index).set_network_delay(30ms);
+  worker_tasks.spawn(run_concurrently(8, [this](size_t index) -> Task<void> {
+    while (true) {
+      std::ignore = co_await worker->set_extended_attribute(
+          {directory_ids[index % kPartitionCount], 0}, "user.state", "busy");
+    }
+  }));
+  simulator.run_for(2s);
+  get_value(run_task(create_snapshot(*client, volume_id, "slow", 30s)));
+  check_new_snapshot("slow");
 }
 
 TEST_P(SnapshotFaultsTest, SnapshotsAreConsistentAfterAFailoverInEachStep) {
