@@ -22,10 +22,12 @@ def test_history_of_a_rolling_upgrade_has_no_violation(tmp_path):
     subprocess.run(make_command(tmp_path, "rolling_upgrade"), cwd=Path(__file__).parent, check=True)
 
 
+def test_history_of_added_partitions_has_no_violation(tmp_path):
+    subprocess.run(make_command(tmp_path, "add_partitions"), cwd=Path(__file__).parent, check=True)
+
+
 def test_history_under_faults_has_no_violation(tmp_path):
-    command = make_command(
-        tmp_path, "kill_2", "client_pause", "mount_takeover", "wipe_2", "add_partitions"
-    )
+    command = make_command(tmp_path, "kill_2", "client_pause", "mount_takeover", "wipe_2")
     if can_create_namespace():
         command = ["unshare", "--net", *command, "one_way_partition", "--network-faults"]
     assert subprocess.run(command, cwd=Path(__file__).parent).returncode == 0

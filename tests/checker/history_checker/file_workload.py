@@ -257,8 +257,11 @@ def _create_files_in_turn(
     while not stop_event.is_set():
         round_index = int(recorder.get_reference_time() / ROUND_SECONDS)
         path = get_file_path(root, client, round_index, suffix)
-        with contextlib.suppress(OSError):
+        try:
             file_system.create_directories(os.path.dirname(path))
+        except OSError:
+            stop_event.wait(0.2)
+            continue
         file = RecordedFile(file_system, recorder, root, path)
         file.open_file("x+b")
         yield file, (round_index + 1) * ROUND_SECONDS
