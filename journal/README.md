@@ -97,6 +97,7 @@ Measurements and prototypes, including those that failed.
 - [How the benchmarks generate and verify load](experiments/benchmark-method.md)
 - [First runs of `bench cleanup` and `bench backfill`](experiments/cleanup-and-backfill-runs.md)
 - [The cost of a client](experiments/client-count.md)
+- [Measured costs of the components, up to 0.5.0](experiments/component-costs.md)
 - [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
 - [Processor time per write](experiments/cpu-per-write.md)
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
