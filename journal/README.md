@@ -128,6 +128,7 @@ Model-labelled reviews of designs and tests.
 - [Review of the changed tests, 3b7592b to 482ba17](reviews/changed-tests-review.md)
 - [Review of the changes for 0.6.0](reviews/review-of-0.6.0.md)
 - [Safety review](reviews/safety-review.md)
+- [Review of snapshots, mirrors and six limits of FUSE](reviews/snapshots-and-mirrors.md)
 - [Review of volumes, write-once trees and published trees](reviews/volumes-and-immutable-trees.md)
 - [Review of write leases, read leases and datagrams](reviews/write-lease-review.md)
 
