@@ -43,3 +43,9 @@ def test_journal_index_lists_every_entry():
     journal = ROOT / "journal"
     entries = {str(path.relative_to(journal)) for path in journal.glob("**/*.md")} - {"README.md"}
     assert entries == {name for name, _ in list_links(journal / "README.md")}
+
+
+def test_manual_index_lists_every_page():
+    manual = ROOT / "docs"
+    pages = {str(path.relative_to(manual)) for path in manual.glob("**/*.md")} - {"README.md"}
+    assert pages == {name for name, _ in list_links(manual / "README.md")}
