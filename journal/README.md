@@ -162,6 +162,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
 - [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
 - [Most of a burst of directory moves failed](bugs/concurrent-directory-moves.md)
+- [Concurrent flushes made RocksDB delay writes](bugs/concurrent-flushes-stall-writes.md)
 - [Concurrent opens of a moved file failed](bugs/contended-transactions.md)
 - [`copy_file_range` dropped stores to the rest of a page](bugs/copy-drops-stores.md)
 - [A recursive copy into its own source never ended](bugs/copy-into-source.md)

@@ -242,8 +242,16 @@ class RocksDbStore final : public KeyValueStore {
     return std::make_unique<RocksDbReader>(*database_, database_->GetSnapshot(), nullptr, nullptr);
   }
 
+  // Each concurrent Flush() would add an immutable memtable, and RocksDB delays writes at three. So
+  // the calls that arrive during one flush share the next one.
   Result<void> flush() override {
-    return convert_status(database_->Flush({}), database_->GetName());
+    const uint64_t required_flush_number = started_flush_count_ + 1;
+    const MutexLock lock(flush_mutex_);
+    if (last_successful_flush_number_ >= required_flush_number) return {};
+    const uint64_t flush_number = ++started_flush_count_;
+    QFS_RETURN_IF_ERROR(convert_status(database_->Flush({}), database_->GetName()));
+    last_successful_flush_number_ = flush_number;
+    return {};
   }
 
   void start_compaction() override {
@@ -305,6 +313,9 @@ class RocksDbStore final : public KeyValueStore {
   std::unique_ptr<KeyValueReader> reader_;
   // Shared by the writes in progress.
   std::shared_mutex write_mutex_;
+  Mutex flush_mutex_;
+  std::atomic<uint64_t> started_flush_count_ = 0;
+  uint64_t last_successful_flush_number_ ABSL_GUARDED_BY(flush_mutex_) = 0;
   std::atomic<uint64_t> skipped_key_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> next_compaction_time_;
   Mutex compaction_mutex_;

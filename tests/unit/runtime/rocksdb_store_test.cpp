@@ -5,6 +5,7 @@
 #include <rocksdb/comparator.h>
 #include <rocksdb/db.h>
 #include <rocksdb/env.h>
+#include <rocksdb/listener.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_writer.h>
@@ -252,6 +253,46 @@ TEST(RocksDbStoreTest, BlockedFlushDoesNotDelayAnotherStore) {
   const FlushBlocker blocker;
   flush = std::async(std::launch::async, [&] { return store->flush(); });
   EXPECT_EQ(flush.wait_for(std::chrono::seconds(30)), std::future_status::ready);
+}
+
+// Delays each flush, as a slow disk would, and counts the changes of the write stall condition.
+struct SlowFlushListener final : rocksdb::EventListener {
+  void OnFlushBegin(rocksdb::DB*, const rocksdb::FlushJobInfo&) override {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  }
+  void OnStallConditionsChanged(const rocksdb::WriteStallInfo&) override { ++stall_change_count; }
+
+  std::atomic<int> stall_change_count = 0;
+};
+
+TEST(RocksDbStoreTest, ConcurrentFlushesAreDurableAndStallNoWrite) {
+  const std::string directory = fmt::format("rocksdb-flush-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto listener = std::make_shared<SlowFlushListener>();
+  rocksdb::Options options = create_rocksdb_options();
+  options.listeners.push_back(listener);
+  auto store = get_value(open_rocksdb_store(directory, options));
+  constexpr uint64_t kThreadCount = 32;
+  // A flush switches only a memtable that has an entry.
+  std::optional<std::jthread> writer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested())
+      EXPECT_TRUE(is_ok(store->write(std::array{KeyValueUpdate{.key = "other"}})));
+  });
+  std::vector<std::jthread> threads;
+  for (uint64_t i = 0; i < kThreadCount; ++i) {
+    threads.emplace_back([&, key = encode_key(i)] {
+      EXPECT_TRUE(is_ok(store->write(std::array{KeyValueUpdate{.key = key, .value = "value"}})));
+      EXPECT_TRUE(is_ok(store->flush()));
+    });
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+  }
+  threads.clear();
+  writer.reset();
+  store.reset();
+  EXPECT_EQ(listener->stall_change_count, 0);
+  store = get_value(open_rocksdb_store(directory));
+  for (uint64_t i = 0; i < kThreadCount; ++i)
+    EXPECT_EQ(get_value(store->get(encode_key(i))), "value");
 }
 
 TEST(RocksDbStoreTest, OpenFailsWithoutAbortingIfNoFileCanGrow) {
