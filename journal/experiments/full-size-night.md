@@ -13,3 +13,5 @@
 5. The limit is each machine's. With three nodes per storage machine and 25 clients per generator, do all five phases meet their goals?
 6. Half of the slowest commits were beside an election. Do a memory of demotions, or a longer takeover timeout, lower the p99? The simulator's model of stolen time has no
    evidence behind it, so several small clusters run at once on the same noisy machines.
+7. Those runs ended before the first epoch. Does the p99 stay flat through two epochs, with merging and scrubs, and does a power loss of all nodes then lose nothing?
+   One host has no power loss, and its timings follow its other load. The 30-node cluster answers it.
