@@ -15,3 +15,72 @@
    evidence behind it, so several small clusters run at once on the same noisy machines.
 7. Those runs ended before the first epoch. Does the p99 stay flat through two epochs, with merging and scrubs, and does a power loss of all nodes then lose nothing?
    One host has no power loss, and its timings follow its other load. The 30-node cluster answers it.
+
+## The runs
+
+Each row is one run at 250 writes/s per storage node. Latencies are those of the last phase without a fault beyond slow nodes, in ms.
+
+| Run | Commit | Storage machines x nodes | Metadata machines | Generators | p50 | p99: median generator; all | Core-hours |
+|---|---|---|---|---|---|---|---|
+| Tenth | `142de92` | 10 x 6 | 10 | 8 | 19 | 37; 60 | 22 |
+| 1 | `142de92` | 100 x 6 | 72 | 80 | 76 | 236; 315 | 106 |
+| 2 | `a20c86d` | 50 x 12 | 72 | 40 | 89 | 196; 326 | 67 |
+| The floor | | The same | | | 89 | 286 | |
+| 3 | `2e82c4e` | 200 x 3 | 90 | 120 | 31 | 95; 231 | 241 |
+| The floor | | The same | | | 26 | 66 | |
+
+Runs 2 and 3 had a throwaway patch that recorded both rounds of every 16th write. Their data was on the root disk, where a power loss drops no unsynced write; no lost node returned.
+The floor of run 1 gave no result, because its start time had passed. [The manual](../../docs/fleet.md) has all phases of run 3.
+
+## What they showed
+
+| Run | Evidence | Cause | Change | Its own gain |
+|---|---|---|---|---|
+| Tenth | The tool did not start | It imported matplotlib on every host | Only the report imports it | |
+| Tenth | Machines with 50% stolen time regained groups | They had the lowest load, and were fast between stalls | Successors and balancing prefer followers without a recent stall | Not measured alone. In the simulator, a stalled node took over with 6 of 6 seeds before, and with none of 12 after |
+| 1 | 86,000 refusals; one partition had 13,000 commits/s, against a mean of 2,000 | All logs of the most popular directory were in its partition. The spill of a job's start had been removed while write leases made appends free, and was not restored with their removal | It is restored | The busiest partition has 2,600 commits/s |
+| 1 | 836,000 map requests in 50 s; start delay p99 30 ms | Each 2% of any disk made a map version, and every process copies all 672 records for it | Changes of usage share a version for 10 s at this size | Copies of the map had been about 40% of a generator's process. Client time per write fell from 689 to 464 us, which includes about 10% from other changes |
+| 1, 2 | Write calls on mounts took up to 26 s | The kernel serializes the appends to one file, and each log gets 9 per second | Late ones are refused | At most 2.5 s in run 3, and 3,115 refusals |
+| 2 | One leader with 47% stolen time had a commit median of 72 to 153 ms for 35 s, against 31. It caused a third of the slowest 1% of commits | Probably the guards that stop takeovers in a loaded or saturated group | A leader compares its round trip with those of the groups that it follows | It fired 22 times in run 3. One partition still had 2 to 7 times the median for 25 s |
+
+## The machines' limit
+
+One round of the floor program, median generator, one run of 4 s each:
+
+| Generators x writes/s | Storage machines x nodes | p50 / p99, ms |
+|---|---|---|
+| 8 x 938 | 100 x 1 | 6.0 / 13 |
+| 8 x 1,875 | 100 x 1 | 9.8 / 26 |
+| 18 x 1,389 | 100 x 1 | 11.2 / 28 |
+| 100 x 50 | 10 x 2 | 6.5 / 14 |
+| 100 x 75 | 10 x 3 | 8.3 / 18 |
+| 100 x 150 | 10 x 6 | 20.0 / 48 |
+
+The tunnel is one thread per machine, and batches per peer. A load that is cheap with 10 peers saturates it with 100.
+Wrong guess: that half as many, larger machines would help. In run 2 the generators' tunnels were 91% busy. With a quarter as many, the floor lost half of its writes.
+
+## What sets the p99 now
+
+In run 3, three generators of 120 had 61 to 81% of the slowest 1% of writes. Their hosts took 40 to 65% of their processor time.
+The five generators that logged a refused library write after the start were all of that kind. The floor's worst generators had a p99 of 284, 400 and 616 ms.
+
+On the better two thirds of the generators, the shard round had a p99 of 37 ms and the commit 69 ms. There were 9 elections per second among 80 partitions.
+The 1.8% of commits that ended within 150 ms after one were 44% of the slowest 1%. Commits at least 10 s after an election had a p99 of 50 ms.
+
+Wrong guess: that the elections cause this, because a deposed node soon leads again. Three clusters ran at once on 16 storage and 18 metadata machines, twice for 100 s.
+Commit latencies are those of the five better generators of eight.
+
+| Variant | Elections | Commit p99, ms | p99.9, ms |
+|---|---|---|---|
+| Unchanged | 170; 203 | 23.3; 21.8 | 35; 36 |
+| Leaders avoid nodes that were demoted in the last minute (`d06dc10`) | 178; 150 | 20.7; 22.9 | 36; 101 |
+| The same with `takeover_timeout_ms = 60`, first round | 27 | 25.6 | 47 |
+| The same with 10, second round | 299 | 22.0 | 40 |
+
+With a sixth of the elections the tail is longer, so they mark the stalls and do not cause them. The memory of demotions was removed again, and the timeout stays 20 ms.
+
+## Open
+
+- In the first 10 s, 3,000 new clients create 12,000 logs and connect to most metadata nodes. 0.6% of those writes failed, and 23 had an unknown outcome. A client has no hint of a
+  partition's leader, so its first call can need two handshakes.
+- The slowest library call took 2.48 s, in second 1. It was not traced.
