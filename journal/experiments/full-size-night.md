@@ -61,8 +61,8 @@ Wrong guess: that half as many, larger machines would help. In run 2 the generat
 
 ## What sets the p99 now
 
-In run 3, three generators of 120 had 61 to 81% of the slowest 1% of writes. Their hosts took 40 to 65% of their processor time.
-The five generators that logged a refused library write after the start were all of that kind. The floor's worst generators had a p99 of 284, 400 and 616 ms.
+In run 3, three generators of 120 had 61 to 81% of the slowest 1% of writes. The worst had up to 52% stolen time.
+The five generators that logged a refused library write after the start had peaks of 43 to 65%. The floor's worst generators had a p99 of 284, 400 and 616 ms.
 
 On the better two thirds of the generators, the shard round had a p99 of 37 ms and the commit 69 ms. There were 9 elections per second among 80 partitions.
 The 1.8% of commits that ended within 150 ms after one were 44% of the slowest 1%. Commits at least 10 s after an election had a p99 of 50 ms.
