@@ -23,6 +23,8 @@ DEFAULT_FAULTS = [
     "net:200:follower",
     "net:200:storage",
     "disk:500:storage",
+    "net:200:three",
+    "net:500:percent",
     *(f"{fault}:all" for fault in "net:20 disk:20 net_jitter:5 pause_jitter:8".split()),
     "cpu:0.05:all",
     "cpu:0.2:all",

@@ -103,8 +103,11 @@ void NodeHealthTable::record_overdue_request(NodeHealth& node, const OverdueSche
   // Concurrent requests count once.
   const Duration interval =
       std::min(schedule.check_interval, now - std::exchange(node.last_overdue_time, now));
+  const bool was_briefly_overdue = get_overdue_duration(node) <= kLongOverdueDuration;
   node.penalty_end_time =
       std::min(std::max(node.penalty_end_time, now) + kPenaltyFactor * interval, now + kMaxPenalty);
+  if (was_briefly_overdue && get_overdue_duration(node) > kLongOverdueDuration)
+    changed_.notify_all();
   if (node.condition == NodeCondition::kSlow && !node.has_stalled &&
       now >= schedule.due_time + OverdueSchedule::kStallDuration) {
     limit_slow_node_count(/*counts_stalled_nodes=*/true);

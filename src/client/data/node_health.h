@@ -70,6 +70,9 @@ struct OverdueSchedule {
 // node is probed until it recovers or the client has not needed it for a minute.
 class NodeHealthTable {
  public:
+  // More than the brief pauses of a healthy node add up to.
+  static constexpr Duration kLongOverdueDuration = 150ms;
+
   explicit NodeHealthTable(DataPathContext& context);
 
   // The reference is valid for the table's lifetime.
@@ -96,7 +99,8 @@ class NodeHealthTable {
   void add_exclusions(PlacementRequest& request) const;
   std::vector<NodeId> get_slow_nodes() const;
   PauseDetector& get_pause_detector() { return pause_detector_; }
-  // Notified when a node's condition or the cluster map changes.
+  // Notified when a node's condition or the cluster map changes, and when a node's overdue duration
+  // passes kLongOverdueDuration.
   WaitQueue& get_change_queue() { return changed_; }
 
  private:

@@ -183,6 +183,14 @@ bool SegmentPool::has_stalled_quorum() const {
   return std::cmp_greater(stalled_members.count(), write_class_.get_tolerated_loss_count());
 }
 
+bool SegmentPool::lacks_fast_spare() const {
+  const ShardSet slow_members = segment_->select_members([this](const NodeHealth& node) {
+    return health_.get_overdue_duration(node) > NodeHealthTable::kLongOverdueDuration;
+  });
+  return slow_members.any() &&
+         std::cmp_greater_equal(slow_members.count(), write_class_.get_tolerated_loss_count());
+}
+
 bool SegmentPool::has_persistently_slow_member() const {
   return std::ranges::any_of(segment_->members, [this](const NodeHealth* node) {
     return health_.get_overdue_duration(*node) > max_overdue_duration_;
@@ -266,8 +274,8 @@ std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   if (!needs_segment) {
     for (NodeHealth* node : segment_->members) node->last_use_time = now;
     needs_token = !has_unwritable_member() && !has_stalled_quorum();
-    const bool is_slow =
-        std::exchange(segment_->has_overdue_quorum, false) || has_persistently_slow_member();
+    const bool is_slow = std::exchange(segment_->has_overdue_quorum, false) || lacks_fast_spare() ||
+                         has_persistently_slow_member();
     if (needs_token && !(is_slow && avoidance_limiter_.has_token(now))) return std::nullopt;
   }
   // wait_for_segment() reports a failure of placement.

@@ -49,6 +49,9 @@ class SegmentPool {
   bool has_nearly_full_member() const;
   bool has_unwritable_member() const;
   bool has_stalled_quorum() const;
+  // True if each quorum needs all members that are not slow, and so waits for every pause of
+  // theirs.
+  bool lacks_fast_spare() const;
   bool has_persistently_slow_member() const;
   Result<SegmentNodes> choose_nodes();
   // Lower is better.

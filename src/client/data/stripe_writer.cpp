@@ -70,8 +70,14 @@ Failure StripeWriter::describe_failure(const StripeTransfer& transfer) const {
     return context_.rpc_client.get_last_response_time(node.peer, Lane::kLatency) >
            context_.runtime.get_time() - kMinUnreachableTimeout;
   });
-  const ShardSet lost_shards =
-      transfer.failed_shards | (find_silent_members(transfer) & ~busy_members);
+  ShardSet silent_members = find_silent_members(transfer);
+  // After a failure, a copy can start too late for its stalled members to count as silent.
+  if (transfer.last_error && transfer.last_error->code != ErrorCode::kOverloaded) {
+    silent_members |=
+        transfer.get_pending_shards() &
+        transfer.segment->select_members([](const NodeHealth& node) { return node.has_stalled; });
+  }
+  const ShardSet lost_shards = transfer.failed_shards | (silent_members & ~busy_members);
   ErrorCode code =
       std::cmp_greater(lost_shards.count(), transfer.write_class.get_tolerated_loss_count())
           ? ErrorCode::kUnavailable

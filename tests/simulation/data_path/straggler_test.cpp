@@ -49,16 +49,16 @@ TEST(StragglerTest, WriteWithThreeSlowMembersWaitsOnlyForNewSegment) {
   EXPECT_EQ(cluster.get_metric("client_hedged_write_wins_total"), 1);
 }
 
-TEST(StragglerTest, SlowMembersThatDelayNoQuorumAreReplacedAfterSomeSeconds) {
+TEST(StragglerTest, OneSlowMemberIsReplacedAfterSomeSecondsAndTwoAtOnce) {
   for (const int slow_count : {1, 2}) {
     FakeCluster cluster(40);
     const SegmentId segment_id = slow_down_members(cluster, slow_count);
     const TimePoint start_time = cluster.simulator.get_time();
     while (cluster.warm_up().segment_id() == segment_id) {
       ASSERT_LT(cluster.last_latency, 1ms);
-      ASSERT_LT(cluster.simulator.get_time() - start_time, 10s);
+      ASSERT_LT(cluster.simulator.get_time() - start_time, slow_count == 1 ? 10s : 300ms);
     }
-    EXPECT_GT(cluster.simulator.get_time() - start_time, 2s);
+    EXPECT_EQ(cluster.simulator.get_time() - start_time > 2s, slow_count == 1);
     const uint64_t request_count = cluster.get_holder(segment_id, 0).write_request_count;
     for (int i = 0; i < 600; ++i) cluster.warm_up();
     EXPECT_EQ(cluster.get_holder(segment_id, 0).write_request_count, request_count);
