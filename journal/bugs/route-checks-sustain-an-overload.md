@@ -34,3 +34,23 @@ The price: a creation by a client that is cut off from only the leader takes 4 s
 **Open.** The goodput in the ramp's overload is only a quarter of the capacity. If a leader is also killed, 23 writes are unknown. The probable cause is that all clients connect to its successor at once.
 
 **Test.** `OverloadedLeadersRecoverOnceTheLoadFalls`.
+
+## The same probes prevented all commits during the overload
+
+With 480 new clients at twice the capacity of 850 writes/s, the simulation reached no commit at all, and stayed there. Per second, the nodes then got 1,200 route probes and 4,200 queries of refused writes, each hedged to five members.
+The table has the writes/s from second 24 to 30, and the unknown outcomes of all 30 s, for one seed.
+
+| Variant | Twice the capacity | Four times |
+|---|---|---|
+| Before | 0, 342 unknown | |
+| No probes at all, as an upper bound | 486, 0 | |
+| No probes and no search for a successor | 554, 0 | |
+| A slow probe postpones the probes of all groups of its client (dropped) | 2, over 40 | |
+| No check shortly after a response, and at least 170 ms between forced hedges | 21, 124 | |
+| Also checks 1.5 s later while commits take over 200 ms | 422, 4 | |
+| Also no comparisons then | 494, 0 | 7, 101 |
+| No hedges of short calls then, instead of the 170 ms | 468, 0 | 286, 0 |
+
+The product hedges short calls until five members have been silent, so that one paused follower cannot hide a `file_gone`.
+The price is that a client that is cut off from only the leader of a busy cluster can have unknown writes before it finds a relay.
+The goal of 90% is missed. Each of the 1,920 windows sends at least one commit, so the leaders still read and refuse about 40% of them, and answer a query for each refusal.

@@ -18,6 +18,7 @@ class LatencyEstimate {
     mean_ += (latency - mean_) / 8;
   }
 
+  bool has_sample() const { return has_sample_; }
   Duration get_mean() const { return mean_; }
   // Few samples exceed it.
   Duration get_upper_bound() const { return mean_ + 4 * deviation_; }

@@ -25,6 +25,20 @@ struct GroupCallContext {
     return std::max({kMinSilenceTimeout, 2 * latency.get_mean(), latency.get_upper_bound()});
   }
 
+  // While true, silence probably means a long queue. The probes and hedges of all clients would
+  // then take the capacity that is needed to shorten it.
+  bool is_cluster_busy() const { return runtime.get_time() < busy_end_time; }
+
+  // `estimate` is `commit_latency` or `leader_latency`.
+  void record_leader_latency(LatencyEstimate& estimate, Duration latency) {
+    constexpr Duration kMinBusyLatency = 200ms;
+    constexpr Duration kBusyDuration = 30s;
+    estimate.record_sample(latency);
+    if (&estimate != &commit_latency && commit_latency.has_sample()) return;
+    const bool is_busy = std::min(2 * latency, estimate.get_mean()) > kMinBusyLatency;
+    busy_end_time = runtime.get_time() + (is_busy ? kBusyDuration : 0s);
+  }
+
   RpcClient& rpc_client;
   ClusterView& cluster_view;
   const GroupClientOptions options;
@@ -34,6 +48,9 @@ struct GroupCallContext {
   LatencyEstimate commit_latency{LeaderLocator::kQueryInterval / 2};
   LatencyEstimate leader_latency{LeaderLocator::kQueryInterval / 2};
   LatencyEstimate replica_latency{LeaderLocator::kQueryInterval / 2};
+  TimePoint busy_end_time;
+  // After a majority has left a call unanswered, short calls to a busy cluster are not hedged.
+  TimePoint hedge_suspension_end_time;
   // A read on a follower has no failover that bounds its delay, so its first hedge comes earlier.
   HedgePolicy follower_read_policy;
   prometheus::Counter& retry_counter = runtime.get_metrics().get_counter(

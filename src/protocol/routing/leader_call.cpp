@@ -11,6 +11,8 @@ constexpr int kSearchTimeDivisor = 4;
 // Leaves time to find a relay before the send deadline of a write.
 constexpr Duration kMaxRouteCheckDelay = 800ms;
 constexpr Duration kMaxRouteCheckInterval = 4s;
+// A busy leader answers or refuses a commit within this time.
+constexpr Duration kBusyRouteCheckDelay = 1500ms;
 // A call with more time left can repeat a refused attempt, so it must not compete with writes for
 // the priority of GroupCallOptions::repetition_method_id.
 constexpr Duration kMaxRepetitionTimeout = 2s;
@@ -100,7 +102,7 @@ class LeaderCall {
           co_await call_.send_attempt(destination, encode_routing_header(header), is_repetition);
       if (*response_ && !relay) route_.record_direct_response();
       if (*response_ && !call_.options.is_long_running) {
-        latency_.record_sample(runtime_.get_time() - start_time);
+        context.record_leader_latency(latency_, runtime_.get_time() - start_time);
       }
     } else {
       response_ = Failure(connected.error());
@@ -116,12 +118,13 @@ class LeaderCall {
 
   void check_route() {
     if (const std::optional<Peer> leader = find_leader_to_probe())
-      route_.start_check(*leader, call_.locator.get_leadership().term);
+      route_.start_check(*leader, call_.locator.get_leadership().term,
+                         call_.context.is_cluster_busy() ? kBusyRouteCheckDelay : 0s);
   }
 
   void compare_routes() {
-    if (!may_have_effect_ || call_.options.is_long_running ||
-        std::exchange(has_compared_routes_, true))
+    if (!may_have_effect_ || call_.options.is_long_running || !latency_.has_sample() ||
+        call_.context.is_cluster_busy() || std::exchange(has_compared_routes_, true))
       return;
     if (const std::optional<Peer> leader = find_leader_to_probe())
       route_.start_comparison(*leader, call_.locator.get_leadership().term, silence_timeout_);

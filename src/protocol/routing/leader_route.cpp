@@ -41,8 +41,14 @@ LeaderRoute::LeaderRoute(RpcClient& rpc_client, ReplicaSelector& selector, Group
       handle_change_(std::move(handle_change)),
       check_(runtime_) {}
 
-void LeaderRoute::start_check(const Peer& leader, uint64_t term) {
-  if (runtime_.get_time() < next_check_time_) return;
+void LeaderRoute::start_check(const Peer& leader, uint64_t term, Duration delay) {
+  const TimePoint now = runtime_.get_time();
+  if (!relay_) {
+    const TimePoint response_time = rpc_client_.get_last_response_time(leader, Lane::kLatency);
+    if (suspicion_time_ <= response_time) suspicion_time_ = now;
+    if (now < std::max(response_time + kMinSilence, suspicion_time_ + delay)) return;
+  }
+  if (now < next_check_time_) return;
   next_check_time_ = kNoDeadline;
   check_.spawn(run_check(leader, term));
 }

@@ -38,7 +38,9 @@ class LeaderRoute {
 
   // Probes the direct route and then one member after another in the background, and chooses the
   // first route on which `leader` answers. Does nothing during and shortly after another check.
-  void start_check(const Peer& leader, uint64_t term);
+  // On the direct route, it also does nothing shortly after a response of `leader`, and until
+  // `delay` after the first call since that response.
+  void start_check(const Peer& leader, uint64_t term, Duration delay);
   // Probes the direct route and one other at once in the background, and tells `leader` if the
   // other is faster. Does nothing shortly after another comparison, or if `leader` has
   // answered within `silence_timeout`.
@@ -61,6 +63,8 @@ class LeaderRoute {
   const std::function<void()> handle_change_;
   std::optional<Relay> relay_;
   TimePoint next_check_time_;
+  // Of the first call of start_check() since the last response of the leader.
+  TimePoint suspicion_time_;
   TimePoint next_comparison_time_;
   TimePoint direct_response_time_;
   TaskScope check_;

@@ -5,6 +5,10 @@
 namespace quorumfs {
 namespace {
 
+// Such calls are the queries of refused writes, whose number grows with an overload.
+constexpr Duration kMaxUnhedgedTimeout = 1s;
+constexpr Duration kHedgeSuspension = 10s;
+
 // At most one attempt is outstanding per member.
 class ReplicaCall {
  public:
@@ -23,6 +27,8 @@ class ReplicaCall {
           std::min({call_.deadline, next_attempt_time_, early_hedge_time_}));
     }
     if (result_) co_return std::move(*result_);
+    if (targets_.size() > kVoterCount / 2)
+      context_.hedge_suspension_end_time = runtime_.get_time() + kHedgeSuspension;
     co_return make_group_call_error(call_, /*may_have_effect=*/true, last_error_);
   }
 
@@ -62,6 +68,9 @@ class ReplicaCall {
         now + std::min(context_.get_silence_timeout(context_.replica_latency, call_.options) *
                            (1 + std::ranges::count_if(targets_, &Target::is_outstanding)),
                        (call_.deadline - start_time_) / (kVoterCount / 2 + 1));
+    if (context_.is_cluster_busy() && now < context_.hedge_suspension_end_time &&
+        call_.deadline - start_time_ <= kMaxUnhedgedTimeout)
+      next_attempt_time_ = call_.deadline;
     early_hedge_time_ = kNoDeadline;
     std::optional<Peer> member = select_member();
     if (!member) return;

@@ -163,6 +163,17 @@ TEST(ManyClientsTest, OverloadedLeadersRecoverOnceTheLoadFalls) {
   EXPECT_GT(recovery.writes_per_second, 150) << recovery;
 }
 
+// The probes and hedged queries of the clients must not replace the commits.
+TEST(ManyClientsTest, OverloadedLeadersKeepCommittingAndAnswering) {
+  LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
+  load.allows_failed_creations = true;
+  load.start_night(load.add_clients(10 * kClientCount), /*writes_per_second=*/1700, 24s);
+  expect_definite_answers(load.run_for(18s));
+  const LoadSummary overload = load.run_for(6s);
+  expect_definite_answers(overload);
+  EXPECT_GT(overload.writes_per_second, 200) << overload;
+}
+
 // Every disk stalls during its checkpoints, so none is slower than the others.
 TEST(SlowNodeDefenceTest, DisksThatAllStallInTurnAreNotFoundSlow) {
   LoadedCluster load(kSlowDisks, get_test_seeds(1).front());
