@@ -24,6 +24,11 @@ Much code also assumed that its list of partitions was complete. Reclamation del
 - **The cap on the closed epoch protects marking.** `WatermarkCache` counts unknown partitions with a watermark of the map's epoch plus 2.
 - **A backup omits partitions that are not allocatable.** Refusing backups during an addition was simpler, but one node that is down among nine would then stop all backups.
 
+## Measurement
+
+`admin partitions add 60` ran under `bench night --rate 600` on 18 local nodes with 4 partitions, on 3 cores of a loaded machine.
+In that one run, no write failed except with `file_gone`, and the longest took 0.58 s.
+
 ## Found on the way
 
 The replica mover identified groups by their index in the map. The controller's index changes with an addition, so a running step would have changed another group's record. It now uses ids.

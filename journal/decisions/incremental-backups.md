@@ -16,6 +16,7 @@ A backup of 5 billion files was computed at 1 TB or more, every day. An interrup
 
 The file grows with the changed records, and the traffic with the changed pages. Two replicas still scan each partition, and the command reads the base twice.
 `BackupReader` returns complete pages, so no user of a backup has changed.
+The first version stored the name that `--base` gave. A model that tested it found that a symbolic link `latest` then broke the chain when it moved. Links are now resolved.
 
 ## Interrupted commands
 

@@ -121,8 +121,11 @@ Result<proto::BackupPage> BackupReader::read_page_at(uint64_t offset) {
 }
 
 Result<void> BackupReader::open_base() {
-  const std::string base_path = std::filesystem::path(path_).replace_filename(
-      std::filesystem::path(header_.base_file_name()).filename());
+  std::error_code error;
+  std::filesystem::path resolved_path = std::filesystem::canonical(path_, error);
+  if (error) return make_system_error(error.value(), "resolve " + path_);
+  const std::string base_path =
+      resolved_path.replace_filename(std::filesystem::path(header_.base_file_name()).filename());
   Result<BackupReader> base = open(base_path);
   if (!base) {
     return make_error(base.error().code, "{} is incremental, and needs its base: {}", path_,

@@ -15,12 +15,16 @@ Result<std::unique_ptr<BaseBackup>> BaseBackup::open(const std::string& path,
     return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster, {:016x}",
                       path, reader.get_header().cluster_id());
   }
-  if (std::error_code error; !std::filesystem::equivalent(
-          Path(path).parent_path() / ".", Path(new_path).parent_path() / ".", error)) {
+  // A symbolic link such as "latest" will name another backup later.
+  std::error_code error;
+  const Path resolved_path = std::filesystem::canonical(path, error);
+  if (error) return make_system_error(error.value(), "resolve " + path);
+  if (!std::filesystem::equivalent(resolved_path.parent_path(), Path(new_path).parent_path() / ".",
+                                   error)) {
     return make_error(ErrorCode::kInvalidArgument, "{} and its base {} must be in one directory",
                       new_path, path);
   }
-  auto base = std::make_unique<BaseBackup>(std::move(reader), Path(path).filename());
+  auto base = std::make_unique<BaseBackup>(std::move(reader), resolved_path.filename());
   while (true) {
     const uint64_t offset = base->reader_.get_offset();
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, base->reader_.read_page());

@@ -8,7 +8,7 @@ class AdminPartitionsAddCommand final : public ClusterCommand {
   void add_command_options(CLI::App& app) override {
     app.add_option("COUNT", added_count_, "How many to add. A partition cannot be removed")
         ->required()
-        ->check(CLI::PositiveNumber);
+        ->check(CLI::Range(1U, UINT32_MAX));
     app.add_flag("--no-wait", skips_wait_, "Return before the partitions are in use");
   }
 

@@ -79,6 +79,19 @@ TEST_F(IncrementalBackupTest, ChainStoresOnlyChangesAndRestoresEverything) {
   EXPECT_EQ(report.file_count, 3000 - 3 + 2000 + 2);
 }
 
+TEST_F(IncrementalBackupTest, SymbolicLinksToBackupsAreResolved) {
+  const std::string link_path = get_backup_path("latest");
+  ASSERT_TRUE(is_ok(write_backup_file("monday")));
+  std::filesystem::create_symlink("monday", link_path);
+  ASSERT_TRUE(is_ok(write_backup_file("tuesday", "latest")));
+  std::filesystem::remove(link_path);
+  std::filesystem::create_symlink("tuesday", link_path);
+  EXPECT_TRUE(is_ok(verify_backup_file(link_path, /*allows_incomplete=*/false)));
+  std::filesystem::create_directory(get_backup_path("directory"));
+  std::filesystem::create_symlink("../tuesday", get_backup_path("directory/link"));
+  EXPECT_TRUE(is_ok(write_backup_file("wednesday", "directory/link")));
+}
+
 TEST_F(IncrementalBackupTest, MissingReplacedOrTruncatedBaseIsAnError) {
   for (const char* name : {"base", "other"}) ASSERT_TRUE(is_ok(write_backup_file(name)));
   ASSERT_TRUE(is_ok(write_backup_file("incremental", "base")));
