@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/operations/request_validation.h"
+#include "metadata/state/directory_id_codec.h"
 #include "protocol/snapshot_diff_methods.h"
 
 namespace quorumfs {
@@ -133,7 +134,8 @@ void compare_inode(const PartitionTables& tables, const Request& request, Compar
     comparison.add_directory_ids(attributes.parent_id());
   } else {
     comparison.set_link_count(attributes.link_count());
-    *comparison.mutable_directory_ids() = new_inode->directory_ids();
+    for (const uint64_t value : new_inode->directory_ids())
+      comparison.add_directory_ids(decode_directory_id(value, comparison.inode_id()));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/state/directory_id_codec.h"
+
 namespace quorumfs {
 namespace {
 
@@ -139,13 +141,14 @@ void InodeUpdate::set_extended_attribute(const proto::SetExtendedAttribute& requ
 void InodeUpdate::add_directory_id(InodeId directory_id) {
   if (tables_.has_feature(kVolumesFeature) && !is_directory(*record_) &&
       record_->directory_ids_size() < kMaxDirectoryIdCount) {
-    record_->add_directory_ids(directory_id);
+    record_->add_directory_ids(encode_directory_id(directory_id, get_inode_id()));
   }
 }
 
 void InodeUpdate::remove_directory_id(InodeId directory_id) {
   auto& directory_ids = *record_->mutable_directory_ids();
-  const auto found = std::ranges::find(directory_ids, directory_id);
+  const auto found =
+      std::ranges::find(directory_ids, encode_directory_id(directory_id, get_inode_id()));
   if (found != directory_ids.end()) directory_ids.erase(found);
 }
 
