@@ -76,6 +76,7 @@ The options for a design, their measurements, and the choice.
 - [Runtime, cancellation and RPC](decisions/runtime-and-rpc.md)
 - [Replacing voters that stay slow, and balancing leaders by load](decisions/slow-voter-replacement.md)
 - [The small-write path](decisions/small-write-path.md)
+- [Snapshot diffs and mirrors](decisions/snapshot-diff-and-mirror.md)
 - [Snapshots of volumes](decisions/snapshots.md)
 - [Large shards: journal and copy, or write once](decisions/storage-large-shards.md)
 - [Storage layout: write-once pages, partial blocks in the index](decisions/storage-layout.md)

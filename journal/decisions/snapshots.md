@@ -21,7 +21,7 @@ preparation has begun before the instant. The rule matters only for a leader who
 
 | Plan | Built | Why |
 |---|---|---|
-| Add the snapshot id to `FileHandle`, directory references and every cache key | A separate method, client type, node table and handler table | No live cache, lease, claim or watch can see a snapshot, and no live call site changed. Reads lack the client's read-ahead |
+| Add the snapshot id to `FileHandle`, directory references and every cache key | A separate method, client type, node table and handler table | No live cache, lease, claim or watch can see a snapshot, and no live call site changed |
 | Preserve garbage and retained files with the stamp at their removal | Use the stamp of the change that made them dead | A snapshot just after a large deletion would otherwise retain data that it cannot show |
 | The leader proposes the cut before a mutation | The command carries `cut_id` | It saves the mutation one replication round |
 | Snapshots in `VolumeRecord` | Their own row per volume | `statfs` and the dashboard fetch that record |
@@ -34,7 +34,27 @@ Index rows for a later comparison of two snapshots are stored, including those f
 
 Callgrind counted the instructions of `Partition::apply_command` in `partition_benchmark --files 1000 --log-extents 50000`, in one
 run each: 1,356 million before and 1,375 million after, or 1.014 times. A birth id of 0 is not stored, so rows keep their size.
-The latency of writes during rounds, and the duration of a round with a million files, are not measured.
+
+## Rounds under load
+
+One mutation that skips its check fails the round, so slow nodes were expected to fail many. `slow_node_benchmark` showed otherwise:
+no round failed in about 690 snapshots under 13 faults of one or two nodes. With 64 partitions and 1% of 300 nodes slow, 1 of 61 failed.
+The p99 of writes was 0.96 to 1.07 times that without snapshots at an interval of 10 s, and 1.16 and 1.18 times at 0.5 s.
+
+The real fault was a uniform delay. With 30 ms on every metadata node, each check exceeded its fixed 100 ms.
+
+| Timeout of the check | Snapshots under load, for two seeds |
+|---|---|
+| 100 ms | None until the load ended |
+| 8 times the leader's estimated commit time | None. The estimate is 0 unless rounds of the log are slow |
+| Twice the longest check of the preceding round | 13 and 10 in 15 s, with 1 and 3 failed rounds. Continuous rounds raised the p99 from 330 to 550 ms |
+
+With 60 ms, 40% of the writes failed in that run, and most rounds still failed.
+
+## Reads
+
+Snapshots at first had only the kernel's read-ahead. On a loaded host, `dd` read 57 and 87 MB/s from them, beside 89 and 150 MB/s from live files.
+With the client's read-ahead, it read 133 and 150 MB/s, beside 115 and 164 MB/s.
 
 ## Do the tests fail?
 
