@@ -180,6 +180,9 @@ bool LeaderBalancer::is_slower_than_other_leaders() {
   if (own_round_trips.empty() || other_round_trips.size() < 2) return false;
   const auto median = other_round_trips.begin() + other_round_trips.size() / 2;
   std::ranges::nth_element(other_round_trips, median);
+  // The others average a longer period, so they lag behind a rise that all leaders have.
+  if (slow_sample_count_ == 0) initial_median_round_trip_ = *median;
+  if (*median > initial_median_round_trip_ * 5 / 4) return false;
   return std::ranges::min(own_round_trips) > 2 * *median + kRoundTripMargin;
 }
 

@@ -68,6 +68,8 @@ class LeaderBalancer {
   // AdmissionQueue::get_turn_count() at `window_start_time_`.
   uint64_t window_start_turn_count_ = 0;
   int slow_sample_count_ = 0;
+  // Of the other leaders, at the first of those samples.
+  Duration initial_median_round_trip_{0};
 };
 
 }  // namespace quorumfs

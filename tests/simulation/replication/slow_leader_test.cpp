@@ -311,6 +311,22 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
   EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
 }
 
+TEST_P(SlowLeaderTest, RiseOfAllRoundTripsMovesNoLeader) {
+  constexpr int kGroupCount = 6;
+  ReplicatedCluster cluster(GetParam(), kGroupCount);
+  cluster.simulator.run_for(15s);
+  const auto sum_terms = [&] {
+    uint64_t sum = 0;
+    for (GroupId group_id = 0; group_id < kGroupCount; ++group_id)
+      sum += cluster.get_status(1, group_id).term();
+    return sum;
+  };
+  const uint64_t old_sum = sum_terms();
+  cluster.simulator.get_network_options().latency = 20ms;
+  cluster.simulator.run_for(8s);
+  EXPECT_EQ(sum_terms(), old_sum);
+}
+
 // A moved group must not seem busier than those whose averages still include the idle time.
 TEST_P(SlowLeaderTest, TakeoverAfterAStepOfTheLoadCausesNoCascadeOfTransfers) {
   constexpr int kGroupCount = 2 * kVoterCount;
