@@ -92,7 +92,8 @@ write at this load, and at the design load every partition is active anyway.
 ## Two slow members on noisy machines
 
 Two slow members delay no quorum by themselves, but each write then waits for the longest pause of the other twelve. In `tools/measure_slow_nodes.py`, p99 was 1.20 times the healthy one.
-Such a segment is now replaced once both have been overdue for 150 ms, instead of about 5 s. Replacing it at their first verdicts gave 1.03, but also reacted to brief delays of each member in turn.
+Such a segment is now replaced once both have been overdue for 150 ms, instead of about 5 s, which gives 1.04. Replacing it at their first verdicts gave 1.03, but also reacted to brief delays of each member in turn.
 
-Three slow members of 18 nodes still give about 1.5 for p99 and 3.8 for p99.9: the verdict needs four checks, about 120 ms. At 1% slow nodes that concerns 0.03% of the segments, so it was not shortened.
+Three slow members of 18 nodes still give about 1.5 for p99 and 3.8 for p99.9, in the median seed. Nearly 1% of the writes are affected, so the worst of four seeds had a p99 ratio of 1.5 before and 3.7 after.
+The cause: the verdict needs four checks, about 120 ms. At 1% slow nodes that concerns 0.03% of the segments, so it was not shortened.
 With 1% of 100 nodes delayed by 500 ms for 30 s, leaders included, the worst of four seeds had 1.02 for p99 and 1.04 for p99.9, before this change.
