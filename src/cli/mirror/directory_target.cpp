@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include "cli/files/mounted_inode.h"
+#include "common/posix_acl.h"
 #include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
@@ -45,6 +46,16 @@ struct OpenFile {
   LocalEntry entry;
   Descriptor descriptor;
 };
+
+// An unprivileged run could not reach its state through a root without these permissions.
+void add_owner_access(CopiedMetadata& root) {
+  // The owner's entry is the first, after a header of 4 bytes and its tag of 2.
+  constexpr size_t kOwnerPermissionOffset = 6;
+  root.attributes.mode |= S_IRUSR | S_IXUSR;
+  const auto acl = root.extended_attributes.find(kAccessAclName);
+  if (acl != root.extended_attributes.end())
+    acl->second.at(kOwnerPermissionOffset) |= S_IROTH | S_IXOTH;
+}
 
 using OpenResult = Result<std::shared_ptr<OpenFile>>;
 
@@ -162,6 +173,7 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
 
   Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) override {
     if (!metadata.is_preserved) co_return {};
+    if (path == ".") add_owner_access(metadata);
     co_return co_await run_on_entry(path, [&](const LocalEntry& entry) {
       return entry.set_metadata(metadata, report_omission_);
     });

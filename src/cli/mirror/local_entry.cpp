@@ -93,7 +93,9 @@ Result<void> LocalEntry::create_directory() const {
     if (S_ISDIR(status->st_mode)) return add_permissions(S_IRWXU);
     QFS_RETURN_IF_ERROR(unlink_recursively());
   }
-  return check_call(mkdirat(get_directory(), get_name(), S_IRWXU), "mkdir");
+  QFS_RETURN_IF_ERROR(check_call(mkdirat(get_directory(), get_name(), S_IRWXU), "mkdir"));
+  // The default ACL of its parent can remove them.
+  return add_permissions(S_IRWXU);
 }
 
 Result<Descriptor> LocalEntry::create_file() const {

@@ -46,15 +46,20 @@ def list_paths(directory):
     return paths
 
 
-def describe_paths(root):
+def describe_paths(root, adds_owner_access=False):
     """Hard links have the same first element."""
     descriptions, first_paths = {}, {}
     for path in [root, *list_paths(root)]:
         status, relative_path = path.lstat(), str(path.relative_to(root))
         attributes = {name: os.getxattr(path, name, follow_symlinks=False)
                       for name in os.listxattr(path, follow_symlinks=False)}
+        mode = status.st_mode
+        if adds_owner_access and path == root:
+            mode |= 0o500
+            if acl := attributes.get("system.posix_acl_access"):
+                attributes["system.posix_acl_access"] = acl[:6] + bytes([acl[6] | 5]) + acl[7:]
         descriptions[relative_path] = (
-            first_paths.setdefault(status.st_ino, relative_path), oct(status.st_mode),
+            first_paths.setdefault(status.st_ino, relative_path), oct(mode),
             status.st_uid, status.st_gid, status.st_mtime_ns, attributes,
             path.is_symlink() and os.readlink(path),
             stat.S_ISREG(status.st_mode) and hash(path.read_bytes()))
@@ -122,7 +127,8 @@ def check_mirror_run(cluster, volume, target, *target_arguments):
     assert start_mirror(cluster, volume, *target_arguments).wait(300) == 0
     (snapshot,) = cluster.get_report("snapshot", "list", volume)["snapshots"]
     assert snapshot["holders"] == ["mirror-offsite"]
-    assert describe_paths(target) == describe_paths(cluster.mounts[0] / volume)
+    assert describe_paths(target) == describe_paths(
+        cluster.mounts[0] / volume, adds_owner_access="--to-directory" in target_arguments)
     return snapshot["name"]
 
 
