@@ -79,6 +79,19 @@ Commit latencies are those of the five better generators of eight.
 
 With a sixth of the elections the tail is longer, so they mark the stalls and do not cause them. The memory of demotions was removed again, and the timeout stays 20 ms.
 
+## Twelve minutes on 30 nodes
+
+One run of `febcca5` at 7,500 writes/s, with 14 to 20% stolen time. No write failed for 690 s, through two epochs and 150 s of slow nodes.
+The median generator's p99 was 58 ms while healthy, 73 ms with a slow node, 64 ms after the cleanup, and 103 ms in the last 225 s. That last phase includes the power loss.
+Windows of 30 s followed the generators' stolen time, so this run does not separate ageing, slow nodes and noise.
+
+All 40 nodes then lost power at once, with their unsynced writes, and were started 2 s later. Writes failed for 4 s, and 316 had an unknown outcome.
+All 193,633 files (75 GB) were read back, with no wrong byte.
+
+A metadata node's processor time rose from 0.4 to 0.9 cores. Its store was one table file of 58 MB. On one host, every four flushes of 2 MB rewrote that whole file, with Zstandard,
+because RocksDB keeps a single level up to 256 MB. That explains about half of the rise; two profiles of 4 s missed the compactions.
+The base level now has 32 MiB. In two simultaneous local clusters, compaction for the first 1.1 million files took 6.9 s instead of 11.4, and for the last 160,000 of them 0.7 s instead of about 3.
+
 ## Open
 
 - In the first 10 s, 3,000 new clients create 12,000 logs and connect to most metadata nodes. 0.6% of those writes failed, and 23 had an unknown outcome. A client has no hint of a

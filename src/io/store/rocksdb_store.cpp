@@ -30,6 +30,8 @@ constexpr uint64_t kInitialBlockCacheBytes = 256 << 20;
 constexpr uint64_t kCacheBytesPerTableByte = 8;
 constexpr uint64_t kMaxSkippedKeyCount = 1024;
 constexpr size_t kMemtableBytes = 32 << 20;
+// Every four flushes rewrite the base level, and together they have only about 8 MB.
+constexpr size_t kBaseLevelBytes = 32 << 20;
 // Near this total of all stores of the process, a write starts a flush.
 constexpr size_t kTotalMemtableBytes = 1 << 30;
 // A scan skips deleted keys one by one, on the event loop, so a file with a long run of them is
@@ -348,6 +350,7 @@ rocksdb::Options create_rocksdb_options() {
   options.memtable_prefix_bloom_size_ratio = 0.02;
   options.memtable_whole_key_filtering = true;
   options.level_compaction_dynamic_level_bytes = true;
+  options.max_bytes_for_level_base = kBaseLevelBytes;
   options.table_properties_collector_factories.push_back(
       rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowLength, kDeletionTriggerCount));
   // With these two, no read opens or deletes a file.
