@@ -362,7 +362,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
-- [A replica copy restarts, and one query can stall a partition](bugs/unbounded-replica-work.md)
+- [A replica copy restarts, and one query could stall a partition](bugs/unbounded-replica-work.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)

@@ -62,18 +62,27 @@ void RecordPrefetch::prefetch_request(const proto::LookupRequest& request,
   prefetch_entry(reader, {request.directory_id(), request.name()});
 }
 
-void RecordPrefetch::prefetch_request(const proto::GetAttributesRequest& request,
-                                      const PrefetchReader& reader) {
-  if (request.inode_ids_size() > kMaxPrefetchedInodeCount) return;
-  for (const InodeId inode_id : request.inode_ids()) prefetch_inode(reader, inode_id);
+int RecordPrefetch::count_items(const proto::GetAttributesRequest& request) {
+  return std::min(request.inode_ids_size(), kMaxPrefetchedInodeCount);
 }
 
-void RecordPrefetch::prefetch_request(const proto::ReadExtentsRequest& request,
-                                      const PrefetchReader& reader) {
-  if (request.queries_size() > kMaxPrefetchedInodeCount) return;
-  for (const proto::ExtentQuery& query : request.queries()) {
-    prefetch_inode(reader, query.inode_id(), query.offset());
-  }
+int RecordPrefetch::count_items(const proto::ReadExtentsRequest& request) {
+  return std::min(request.queries_size(), kMaxPrefetchedInodeCount);
+}
+
+PrefetchFunction RecordPrefetch::make_item_prefetch(const proto::GetAttributesRequest& request,
+                                                    int index) {
+  return [inode_id = request.inode_ids(index)](const PrefetchReader& reader) {
+    prefetch_inode(reader, inode_id);
+  };
+}
+
+PrefetchFunction RecordPrefetch::make_item_prefetch(const proto::ReadExtentsRequest& request,
+                                                    int index) {
+  const proto::ExtentQuery& query = request.queries(index);
+  return [inode_id = query.inode_id(), offset = query.offset()](const PrefetchReader& reader) {
+    prefetch_inode(reader, inode_id, offset);
+  };
 }
 
 void RecordPrefetch::prefetch_request(const proto::ReadDirectoryRequest& request,

@@ -1,5 +1,7 @@
 #include "replication/group_host.h"
 
+#include <deque>
+
 #include "protocol/replication_methods.h"
 #include "replication/leader_balancer.h"
 #include "replication/listener_probe.h"
@@ -352,9 +354,33 @@ bool GroupHost::has_frequent_cache_misses(Replica& replica) {
 }
 
 Task<void> GroupHost::prefetch_records(Replica& replica, Deadline deadline,
-                                       StorePrefetcher::Function function) {
+                                       PrefetchFunction function) {
   const auto finished = static_cast<RaftReplica&>(replica).start_prefetch(std::move(function));
   if (finished) co_await state_->environment.prefetcher.wait_for_prefetch(*finished, deadline);
+}
+
+Task<Result<void>> GroupHost::prefetch_items(Replica& replica, Deadline deadline, int item_count,
+                                             std::function<PrefetchFunction(int)> make_prefetch) {
+  // Leaves most of the prefetcher's threads to other requests.
+  constexpr size_t kMaxPendingItemCount = 4;
+  ReplicaEnvironment& environment = state_->environment;
+  std::deque<std::shared_ptr<Event>> pending_items;
+  for (int index = 0; index < item_count || !pending_items.empty();) {
+    if (index < item_count && pending_items.size() < kMaxPendingItemCount) {
+      if (auto finished = static_cast<RaftReplica&>(replica).start_prefetch(make_prefetch(index++)))
+        pending_items.push_back(std::move(finished));
+      continue;
+    }
+    co_await environment.prefetcher.wait_for_prefetch(*pending_items.front(), deadline);
+    if (environment.runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "group_id={} has read {} of {} items from its disk by the deadline",
+                           replica.get_group_id(), index - pending_items.size(), item_count);
+    }
+    if (!pending_items.front()->is_set()) break;
+    pending_items.pop_front();
+  }
+  co_return Result<void>();
 }
 
 Result<void> GroupHost::check_not_stalled(Replica& replica) {

@@ -41,7 +41,9 @@ class GroupHost {
   // `handler` is called as handler(Replica&, Machine&, Request, RequestContext) and returns
   // Task<Result<Response>>. It lives as long as the RpcServer, so it may capture.
   // While a replica has frequent cache misses, Machine::Prefetch::prefetch_request(request, reader)
-  // runs first, if it exists. For a caller with a credential, Machine::ScopeFilter::
+  // runs first, if it exists. A read-only batch instead has Machine::Prefetch::count_items(request)
+  // and make_item_prefetch(request, index), and a large one is always prefetched.
+  // For a caller with a credential, Machine::ScopeFilter::
   // filter_response(machine, credential, request, response) runs last, if it exists.
   template <typename Machine, typename Request, typename Response, typename Handler>
   void register_handler(GroupMethod<Request, Response> method, Handler handler) {
@@ -72,6 +74,16 @@ class GroupHost {
                                         [request](const PrefetchReader& reader) {
                                           Machine::Prefetch::prefetch_request(request, reader);
                                         });
+            }
+          } else if constexpr (requires { Machine::Prefetch::count_items(request); }) {
+            const int item_count = Machine::Prefetch::count_items(request);
+            if (item_count > kMaxUnprefetchedItemCount ||
+                has_frequent_cache_misses(*route.replica)) {
+              const auto make_prefetch = [&request](int index) {
+                return Machine::Prefetch::make_item_prefetch(request, index);
+              };
+              QFS_CO_RETURN_IF_ERROR(co_await prefetch_items(*route.replica, context.deadline,
+                                                             item_count, make_prefetch));
             }
           }
           QFS_CO_RETURN_IF_ERROR(check_not_stalled(*route.replica));
@@ -146,6 +158,9 @@ class GroupHost {
   RpcServer& get_rpc_server() { return rpc_server_; }
 
  private:
+  // Bounds the cache misses with which one batch can block a replica.
+  static constexpr int kMaxUnprefetchedItemCount = 32;
+
   class State;
   struct Route {
     std::shared_ptr<Replica> replica;
@@ -165,8 +180,10 @@ class GroupHost {
   // Also replaces the principal and credential of `context` if a node has forwarded the request.
   Task<Result<Route>> route_request(RequestContext& context, Routing routing);
   static bool has_frequent_cache_misses(Replica& replica);
-  Task<void> prefetch_records(Replica& replica, Deadline deadline,
-                              std::function<void(const PrefetchReader&)> function);
+  Task<void> prefetch_records(Replica& replica, Deadline deadline, PrefetchFunction function);
+  // Errors: kUnavailable at `deadline`, after which the batch must not run.
+  Task<Result<void>> prefetch_items(Replica& replica, Deadline deadline, int item_count,
+                                    std::function<PrefetchFunction(int)> make_prefetch);
   // Errors: kUnavailable.
   static Result<void> check_not_stalled(Replica& replica);
   static Task<void> run_until_leader_changes(Replica& replica, Task<void> call);

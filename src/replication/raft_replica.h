@@ -89,7 +89,7 @@ class RaftReplica final : public Replica {
   }
   bool has_frequent_cache_misses() const { return cache_miss_rate_.is_high(runtime_.get_time()); }
   // See StorePrefetcher::start_prefetch().
-  std::shared_ptr<Event> start_prefetch(StorePrefetcher::Function function);
+  std::shared_ptr<Event> start_prefetch(PrefetchFunction function);
   // True if this replica does not lead, and has answered the proposals that it appended.
   bool has_handed_over() const {
     return consensus_.get_leader() == nullptr && pending_proposals_.empty();

@@ -39,7 +39,7 @@ void RaftReplica::record_cache_misses(uint64_t miss_count) {
   cache_miss_rate_.record_misses(miss_count, runtime_.get_time());
 }
 
-std::shared_ptr<Event> RaftReplica::start_prefetch(StorePrefetcher::Function function) {
+std::shared_ptr<Event> RaftReplica::start_prefetch(PrefetchFunction function) {
   auto finished =
       environment_.prefetcher.start_prefetch(descriptor_.data_id(), std::move(function));
   if (finished) cache_miss_rate_.record_misses(1, runtime_.get_time());

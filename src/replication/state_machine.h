@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 
 namespace quorumfs {
 
 class PrefetchReader;
+// It may run twice, on any thread, so it must own all that it uses.
+using PrefetchFunction = std::function<void(const PrefetchReader&)>;
 
 struct ApplyContext {
   // Increases with every command, with gaps. The same on every replica.

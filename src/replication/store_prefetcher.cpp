@@ -30,7 +30,8 @@ StorePrefetcher::StorePrefetcher(Runtime& runtime, ReplicaStorage& storage)
       read_slots_(kMaxConcurrentReadCount),
       tasks_(runtime) {}
 
-std::shared_ptr<Event> StorePrefetcher::start_prefetch(uint64_t data_id, Function function) {
+std::shared_ptr<Event> StorePrefetcher::start_prefetch(uint64_t data_id,
+                                                       PrefetchFunction function) {
   if (tasks_.get_task_count() >= kMaxQueuedPrefetchCount) return nullptr;
   std::string prefix = get_data_prefix(data_id);
   bool has_missed = false;
@@ -43,7 +44,7 @@ std::shared_ptr<Event> StorePrefetcher::start_prefetch(uint64_t data_id, Functio
   return finished;
 }
 
-Task<void> StorePrefetcher::run_prefetch(std::string prefix, Function function,
+Task<void> StorePrefetcher::run_prefetch(std::string prefix, PrefetchFunction function,
                                          std::shared_ptr<Event> finished) {
   const auto slot = co_await read_slots_.acquire();
   const PrefetchReader reader(storage_.get_store(), prefix);

@@ -1,10 +1,10 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 
 #include "replication/prefetch_reader.h"
 #include "replication/replica_storage.h"
+#include "replication/state_machine.h"
 
 namespace quorumfs {
 
@@ -26,20 +26,18 @@ class CacheMissRate {
 // at a time, need them.
 class StorePrefetcher {
  public:
-  // It may run twice, on any thread, so it must own all that it uses.
-  using Function = std::function<void(const PrefetchReader&)>;
-
   StorePrefetcher(Runtime& runtime, ReplicaStorage& storage);
 
   // Returns an event that is set once `function` has read the records under `data_id`. Returns null
   // if they are cached already, or if too many prefetches are queued. The storage must be open.
-  std::shared_ptr<Event> start_prefetch(uint64_t data_id, Function function);
+  std::shared_ptr<Event> start_prefetch(uint64_t data_id, PrefetchFunction function);
   // Returns early if no prefetch ends for 100 ms. The strand then repeats a read that hangs, and
   // its replica counts as stalled.
   Task<void> wait_for_prefetch(Event& finished, Deadline deadline);
 
  private:
-  Task<void> run_prefetch(std::string prefix, Function function, std::shared_ptr<Event> finished);
+  Task<void> run_prefetch(std::string prefix, PrefetchFunction function,
+                          std::shared_ptr<Event> finished);
 
   Runtime& runtime_;
   ReplicaStorage& storage_;

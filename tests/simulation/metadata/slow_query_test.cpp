@@ -1,6 +1,5 @@
 // Queries of many inodes that are not in the store's cache.
 #include "metadata_cluster.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -49,9 +48,40 @@ TEST_F(SlowQueryTest, AppendsMeetTheirDeadlineOnSolidStateDisks) {
 }
 
 TEST_F(SlowQueryTest, AppendsMeetTheirDeadlineOnHardDisks) {
-  const Duration latency = measure_append_latency(8ms);
-  check_known_issue(latency < 2s, "a query delays appends by all its cache misses; latency in ms",
-                    latency / 1ms);
+  EXPECT_LT(measure_append_latency(8ms), 2s);
+}
+
+TEST_F(SlowQueryTest, RepeatedLargeQueriesSucceedWithoutBlockingAReplica) {
+  proto::GetAttributesRequest attributes_request;
+  proto::ReadExtentsRequest extents_request;
+  for (int index = 0; index < kMaxPageLength + 100; ++index) {
+    const auto file = mutate_inode(make_create(kRootInodeId, std::to_string(index)));
+    if (index < kMaxPageLength) {
+      attributes_request.add_inode_ids(file.inode_id());
+    } else {
+      extents_request.add_queries()->set_inode_id(file.inode_id());
+    }
+    get_value(mutate(make_remove(kRootInodeId, std::to_string(index))));
+  }
+  simulator.run_for(10s);
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    get_host(node_id).get_disk().set_injected_delay(8ms);
+    get_host(node_id).get_disk().enable_cold_cache();
+  }
+  MetadataClient& reader = get_client(1);
+  const auto send_query = [&](const auto& method, const auto& request) {
+    return simulator.run_task(
+        reader.host, reader.group_client.call(0, method, request, reader.host.get_time() + 2s,
+                                              {.is_read_only = true}));
+  };
+  EXPECT_TRUE(is_ok(send_query(kReadExtents, extents_request)));
+  // It can time out, but its reads fill the cache.
+  std::ignore = send_query(kGetAttributes, attributes_request);
+  EXPECT_EQ(get_value(send_query(kGetAttributes, attributes_request)).attributes_size(),
+            kMaxPageLength);
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) {
+    EXPECT_LT(get_host(node_id).get_metrics().get_values()["raft_disk_reads_total"], 20);
+  }
 }
 
 }  // namespace
