@@ -16,3 +16,18 @@ Cost: a second lookup of each inode of such a query, which was not measured. If 
 
 `SlowQueryTest.AppendsMeetTheirDeadlineOnHardDisks` has keys that never become cached, so its query expires.
 `RepeatedLargeQueriesSucceedWithoutBlockingAReplica` has a cache that fills. Both failed before the fix.
+
+## The copy
+
+The receiver stored no position. It now writes one after each page, and a start keeps the staged records that have one for 30 s.
+The store keeps a prefix of its batches in a crash, so a position never exceeds its records.
+
+- The position's key is the prefix of the staged records, so the range deletion that erases them erases it too. By reading, 0.5.0 does the same, so it needs no feature version.
+  A key of its own could outlive the records in a downgrade, and the resumed copy would lack them.
+- A start reads it with `get()`, because scans ignore range deletions.
+- The store is flushed after 4, 8, 16, ... pages. A flush per page would fill level 0.
+- A cancelled copy erases its records only after 30 s, because a graceful stop cancels it too.
+
+`CatchUpTest.CopyResumesAfterARestartOfItsReceiver` now passes.
+
+**Still open.** The snapshot exists only in its source's memory. `CopyResumesAfterARestartOfItsSource` is expected to fail.

@@ -106,10 +106,17 @@ Task<void> RaftReplica::replace_state_from_leader() {
 // The records are staged under a new data id, so that one descriptor write switches to them.
 Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   ReplicaStorage& storage = environment_.storage;
-  const uint64_t data_id = runtime_.get_random();
-  absl::Cleanup erase_staged_records = [&] { storage.erase_data(data_id); };
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotMetadata snapshot,
-                          co_await copy_snapshot(environment_, *this, data_id));
+  const CopyPosition position = storage.take_copy_position(descriptor_.instance_id());
+  const uint64_t data_id = position.data_id;
+  // A stop of the node cancels the copy, whose records must then remain for the next start.
+  Duration erasure_delay = raft::kMaxCatchUpInterruption;
+  absl::Cleanup erase_staged_records = [&] { storage.erase_data(data_id, erasure_delay); };
+  Result<proto::SnapshotMetadata> result = co_await copy_snapshot(environment_, *this, position);
+  erasure_delay = 0s;
+  // The source of the interrupted copy has dropped its snapshot, or no longer leads.
+  if (position.snapshot_id != 0 && has_error(result, ErrorCode::kNotFound))
+    co_return Result<void>();
+  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotMetadata snapshot, std::move(result));
 
   auto lock = co_await storage.lock_descriptors();
   if (!update_consensus().install_snapshot(snapshot)) co_return Result<void>();

@@ -5,6 +5,7 @@
 #include "io/disk/restart_reserve.h"
 #include "io/runtime/detached_task.h"
 #include "io/store/key_value_copy.h"
+#include "raft/options.h"
 
 namespace quorumfs {
 namespace {
@@ -27,6 +28,9 @@ constexpr char kDataTag = 'S';
 constexpr size_t kRecordHeaderBytes = 17;
 constexpr uint8_t kFirstPartFlag = 1;
 constexpr uint8_t kLastPartFlag = 2;
+
+// A stored CopyPosition is the instance id and the snapshot id, followed by the next key.
+constexpr size_t kPositionHeaderBytes = 16;
 
 // Covers a checkpoint, and a temporary lack of descriptors.
 constexpr Duration kJournalRecheckDelay = 1min;
@@ -69,6 +73,7 @@ Result<std::vector<StoredReplica>> ReplicaStorage::open(const ReplicationOptions
   QFS_ASSIGN_OR_RETURN(ReplicasByInstance replicas, read_descriptors());
   QFS_RETURN_IF_ERROR(open_journal(options.journal_bytes, replicas));
   QFS_RETURN_IF_ERROR(erase_unreferenced_data(replicas));
+  if (!interrupted_copies_.empty()) store_calls_.spawn(expire_interrupted_copies());
   std::vector<StoredReplica> result;
   result.reserve(replicas.size());
   for (auto& [instance_id, replica] : replicas) result.push_back(std::move(replica));
@@ -163,9 +168,43 @@ Result<void> ReplicaStorage::erase_unreferenced_data(const ReplicasByInstance& r
       return false;
     }));
     if (!data_id) return {};
-    if (!referenced_ids.contains(*data_id)) QFS_RETURN_IF_ERROR(erase_records(*data_id));
+    if (!referenced_ids.contains(*data_id)) {
+      QFS_ASSIGN_OR_RETURN(const bool is_resumable, load_copy_position(*data_id));
+      if (!is_resumable) QFS_RETURN_IF_ERROR(erase_records(*data_id));
+    }
     begin = get_prefix_end(get_data_prefix(*data_id));
   }
+}
+
+Result<bool> ReplicaStorage::load_copy_position(uint64_t data_id) {
+  // A scan could also return the position of erased records.
+  QFS_ASSIGN_OR_RETURN(const auto value, store_->get(get_data_prefix(data_id)));
+  if (!value || value->size() <= kPositionHeaderBytes) return false;
+  const CopyPosition position{.data_id = data_id,
+                              .instance_id = decode_key_integer<uint64_t>(*value, 0),
+                              .snapshot_id = decode_key_integer<uint64_t>(*value, 8),
+                              .next_key = value->substr(kPositionHeaderBytes)};
+  return interrupted_copies_.emplace(position.instance_id, position).second;
+}
+
+Task<Result<void>> ReplicaStorage::write_copy_position(CopyPosition position) {
+  const std::string key = get_data_prefix(position.data_id);
+  const auto value = encode_key(position.instance_id, position.snapshot_id, position.next_key);
+  std::vector<KeyValueUpdate> updates{{.key = key, .value = value}};
+  if (position.next_key.empty()) updates[0].kind = KeyValueUpdate::Kind::kErase;
+  co_return co_await write_updates(std::move(updates));
+}
+
+CopyPosition ReplicaStorage::take_copy_position(uint64_t instance_id) {
+  if (auto entry = interrupted_copies_.extract(instance_id)) return std::move(entry.mapped());
+  return {.data_id = runtime_.get_random(), .instance_id = instance_id};
+}
+
+Task<void> ReplicaStorage::expire_interrupted_copies() {
+  // Their sources have then dropped the snapshots.
+  co_await runtime_.sleep_for(raft::kMaxCatchUpInterruption);
+  for (const auto& [instance_id, position] : std::exchange(interrupted_copies_, {}))
+    erase_data(position.data_id);
 }
 
 uint64_t ReplicaStorage::append_write(uint64_t instance_id, uint64_t write_number,
@@ -234,9 +273,12 @@ Task<Result<void>> ReplicaStorage::flush_store() {
                                    run_store_call([this] { return store_->flush(); }));
 }
 
-void ReplicaStorage::erase_data(uint64_t data_id) { store_calls_.spawn(run_erasure(data_id)); }
+void ReplicaStorage::erase_data(uint64_t data_id, Duration delay) {
+  store_calls_.spawn(run_erasure(data_id, delay));
+}
 
-Task<void> ReplicaStorage::run_erasure(uint64_t data_id) {
+Task<void> ReplicaStorage::run_erasure(uint64_t data_id, Duration delay) {
+  if (delay > 0s) co_await runtime_.sleep_for(delay);
   std::ignore = co_await run_ordered_write([this, data_id] { return erase_records(data_id); });
 }
 

@@ -17,7 +17,8 @@
 namespace quorumfs {
 
 std::string get_descriptor_key(GroupId group_id);
-// The keys of a state machine's records are this prefix followed by the state machine's key.
+// The keys of a state machine's records are this prefix followed by the state machine's key, which
+// is not empty. The prefix alone is the key of a CopyPosition.
 std::string get_data_prefix(uint64_t data_id);
 // Returns the data ids that `descriptor` refers to.
 std::set<uint64_t> list_data_ids(const proto::ReplicaDescriptor& descriptor);
@@ -29,6 +30,16 @@ struct StoredReplica {
   // The journal was damaged, so `raft_state` is older than it was. The descriptor's write_number
   // covers the unusable records, and must be durable before the replica writes new ones.
   bool has_lost_writes = false;
+};
+
+// The records of the source's snapshot below `next_key` are staged under `data_id`.
+struct CopyPosition {
+  uint64_t data_id = 0;
+  // Of the receiving replica.
+  uint64_t instance_id = 0;
+  // 0 before the first page.
+  uint64_t snapshot_id = 0;
+  std::string next_key;
 };
 
 // The journal and the key-value store that a node's replicas share. The first error of either is
@@ -62,7 +73,13 @@ class ReplicaStorage {
   Task<Result<void>> write_encoded_records(uint64_t data_id, std::string encoded_records);
   Task<Result<void>> flush_store();
   // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
-  void erase_data(uint64_t data_id);
+  void erase_data(uint64_t data_id, Duration delay = 0s);
+
+  // Like write_updates(). An empty `next_key` ends the copy, and erases the stored position.
+  Task<Result<void>> write_copy_position(CopyPosition position);
+  // Returns, once, the position that open() has found for the replica, or else that of a new copy.
+  // The caller must install or erase its records.
+  CopyPosition take_copy_position(uint64_t instance_id);
 
   // Verifies the journal and the store on the device once per `interval`. Damage counts as an
   // error, unless a checkpoint of the journal repairs it.
@@ -84,7 +101,10 @@ class ReplicaStorage {
   Task<Result<void>> verify_journal();
   Task<Result<void>> scrub_journal();
   Result<void> erase_records(uint64_t data_id);
-  Task<void> run_erasure(uint64_t data_id);
+  Task<void> run_erasure(uint64_t data_id, Duration delay);
+  // Returns whether `data_id` has a position that is now in `interrupted_copies_`.
+  Result<bool> load_copy_position(uint64_t data_id);
+  Task<void> expire_interrupted_copies();
   Task<Result<void>> run_store_call(std::function<Result<void>()> function);
   Task<Result<void>> run_ordered_write(std::function<Result<void>()> function);
 
@@ -95,6 +115,8 @@ class ReplicaStorage {
   std::unique_ptr<Journal> journal_;
   Semaphore descriptor_mutex_{1};
   Semaphore write_mutex_{1};
+  // By instance id.
+  std::map<uint64_t, CopyPosition> interrupted_copies_;
   std::string write_buffer_;
   WaitQueue write_appended_;
   std::optional<Error> failure_;

@@ -1,5 +1,7 @@
 #include "replication/snapshot_copy.h"
 
+#include <bit>
+
 #include "io/runtime/run_all_to_completion.h"
 #include "protocol/replication_methods.h"
 
@@ -8,20 +10,28 @@ namespace {
 
 constexpr Duration kPageTimeout = 10s;
 constexpr Duration kRetryDelay = 200ms;
+// From this page on, the store is flushed whenever the page count has doubled. A crash then loses
+// at most half of the progress, and a long copy causes few flushes.
+constexpr uint64_t kFirstFlushPageCount = 4;
 
 class SnapshotCopy {
  public:
   SnapshotCopy(ReplicaEnvironment& environment, const RaftReplica& replica, Peer source,
-               uint64_t data_id)
+               CopyPosition position)
       : environment_(environment),
         replica_(replica),
         source_(std::move(source)),
-        data_id_(data_id) {}
+        position_(std::move(position)) {
+    page_.set_snapshot_id(position_.snapshot_id);
+    page_.set_next_key(position_.next_key);
+  }
 
   Task<Result<proto::SnapshotMetadata>> copy_pages() {
     QFS_CO_RETURN_IF_ERROR(co_await fetch_next_page());
     for (bool is_last_page = false; !is_last_page;) {
       is_last_page = page_.next_key().empty();
+      position_.snapshot_id = page_.snapshot_id();
+      position_.next_key = page_.next_key();
       std::vector<Task<Result<void>>> steps;
       steps.push_back(store_records(std::move(*page_.mutable_encoded_records())));
       if (!is_last_page) steps.push_back(fetch_next_page());
@@ -68,14 +78,23 @@ class SnapshotCopy {
     runtime_.get_metrics()
         .get_counter("raft_snapshot_received_bytes_total", "Records copied from other replicas")
         .Increment(encoded_records.size());
-    return environment_.storage.write_encoded_records(data_id_, std::move(encoded_records));
+    ReplicaStorage& storage = environment_.storage;
+    QFS_CO_RETURN_IF_ERROR(
+        co_await storage.write_encoded_records(position_.data_id, std::move(encoded_records)));
+    QFS_CO_RETURN_IF_ERROR(co_await storage.write_copy_position(position_));
+    ++page_count_;
+    if (page_count_ < kFirstFlushPageCount || !std::has_single_bit(page_count_))
+      co_return Result<void>();
+    co_return co_await storage.flush_store();
   }
 
   ReplicaEnvironment& environment_;
   Runtime& runtime_ = environment_.runtime;
   const RaftReplica& replica_;
   const Peer source_;
-  const uint64_t data_id_;
+  // Follows the page that is being stored.
+  CopyPosition position_;
+  uint64_t page_count_ = 0;
   const TimePoint start_time_ = runtime_.get_time();
   proto::ReadSnapshotResponse page_;
 };
@@ -83,10 +102,11 @@ class SnapshotCopy {
 }  // namespace
 
 Task<Result<proto::SnapshotMetadata>> copy_snapshot(ReplicaEnvironment& environment,
-                                                    const RaftReplica& replica, uint64_t data_id) {
+                                                    const RaftReplica& replica,
+                                                    CopyPosition position) {
   std::optional<Peer> leader = environment.cluster_view.find_peer(replica.get_leader_id());
   if (!leader) co_return make_error(ErrorCode::kUnavailable, "the leader's address is unknown");
-  SnapshotCopy copy(environment, replica, std::move(*leader), data_id);
+  SnapshotCopy copy(environment, replica, std::move(*leader), std::move(position));
   co_return co_await copy.copy_pages();
 }
 

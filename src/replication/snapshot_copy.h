@@ -4,11 +4,12 @@
 
 namespace quorumfs {
 
-// Copies a snapshot from the present leader of `replica` to the records with `data_id`. After a
-// failed request it continues with the same page, also if the source no longer leads.
-// Errors: those of kReadSnapshot, once a new copy is likely to end sooner; kConflict (the source
-// has another lineage); those of the disk.
+// Copies a snapshot from the present leader of `replica` into the store, from `position` on. After
+// a failed request it continues with the same page, also if the source no longer leads. Errors:
+// those of kReadSnapshot, once a new copy is likely to end sooner; kConflict (the source has
+// another lineage); those of the disk.
 Task<Result<proto::SnapshotMetadata>> copy_snapshot(ReplicaEnvironment& environment,
-                                                    const RaftReplica& replica, uint64_t data_id);
+                                                    const RaftReplica& replica,
+                                                    CopyPosition position);
 
 }  // namespace quorumfs

@@ -42,6 +42,12 @@ class CatchUpTest : public testing::Test {
     EXPECT_TRUE(cluster_.read_records(node_id_) == cluster_.read_records(cluster_.find_leader()));
   }
 
+  void expect_records_of_leader() {
+    load_.cancel_all();
+    ASSERT_TRUE(cluster_.wait_until_converged(20s));
+    EXPECT_TRUE(cluster_.read_records(node_id_) == cluster_.read_records(cluster_.find_leader()));
+  }
+
   ReplicatedCluster cluster_;
   const NodeId node_id_ = cluster_.get_followers()[0];
   SimulatedHost& host_ = cluster_.get_host(node_id_);
@@ -86,8 +92,34 @@ TEST_F(CatchUpTest, CopyResumesAfterARestartOfItsReceiver) {
   load_.cancel_all();
   ASSERT_TRUE(cluster_.wait_until_converged(1s));
   const double copied_bytes = get_received_bytes() - bytes_at_restart;
-  check_known_issue(copied_bytes < kSnapshotBytes * 0.6,
-                    "the copy starts from its first page; bytes after the restart", copied_bytes);
+  EXPECT_LT(copied_bytes, kSnapshotBytes * 0.6);
+  expect_records_of_leader();
+}
+
+TEST_F(CatchUpTest, CopyIsCompleteAfterRestartsOfItsReceiverAtAnyStep) {
+  for (Duration uptime = 1ms; uptime < 200ms; uptime += 3ms) {
+    cluster_.crash_node(node_id_);
+    get_value(cluster_.start_node(node_id_));
+    cluster_.simulator.run_for(uptime);
+  }
+  expect_records_of_leader();
+}
+
+TEST_F(CatchUpTest, CopyRestartsIfItsSnapshotExpiresWhileItsReceiverIsDown) {
+  cluster_.crash_node(node_id_);
+  load_.cancel_all();
+  cluster_.simulator.run_for(40s);
+  get_value(cluster_.start_node(node_id_));
+  expect_records_of_leader();
+}
+
+TEST_F(CatchUpTest, CopyResumesAfterARestartOfItsSource) {
+  const NodeId source_id = cluster_.find_leader();
+  cluster_.crash_node(source_id);
+  get_value(cluster_.start_node(source_id));
+  expect_records_of_leader();
+  check_known_issue(get_received_bytes() < kSnapshotBytes * 1.2,
+                    "the copy starts from its first page; total bytes", get_received_bytes());
 }
 
 }  // namespace
