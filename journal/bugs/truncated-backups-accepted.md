@@ -36,6 +36,7 @@ reports transactions in flight.
   missing segment must therefore be newer than the fence or unallocated, and a deficit of entries must also show in the link counts.
 - A new partition has no header. With one partition, a scan that fails at the first row gives the same file, except for the log index.
   That was 4 or 5 in a new cluster of 0.5.0; the limit is 32. This is the only heuristic.
+  From feature version 2 on, the first leader raises the format version, which writes the header.
 - A first version required a segment table header for every lowercase tag. It refused each second backup, because of the first one's retention scope.
 
 Missing sessions, locks, claims, hints, mark requests and branch records are not detected by themselves.

@@ -93,6 +93,22 @@ def test_mount_covers_its_directory_before_the_cluster_answers(start_cluster):
     assert os.listdir(soft_path) == []
 
 
+def test_second_mount_is_refused_while_a_hard_mount_waits_in_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    with add_mount(cluster, "-o", "hard") as (mount_point, _):
+        (mount_point / "show").mkdir()
+        cluster.kill_nodes(range(14))
+        waiter = start_process((mount_point / "shot").mkdir)
+        # The mount's leases expire meanwhile.
+        waiter.join(3)
+        result = cluster.run_command("mount", mount_point, "--timeout", 1, "-o", "hard",
+                                     check=False, timeout=30)
+        assert result.returncode == 1 and "is mounted already" in result.stderr
+        assert waiter.is_alive()
+        cluster.start()
+        join_processes(waiter)
+
+
 def test_mount_without_a_cluster_notifies_systemd_and_warns(start_cluster, tmp_path, monkeypatch):
     cluster = start_cluster(node_count=14, mount_count=0)
     cluster.kill_nodes(range(14))

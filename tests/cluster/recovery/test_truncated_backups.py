@@ -65,3 +65,13 @@ def test_only_intact_backups_pass_the_verification(shared_cluster, tmp_path):
         for backup in read_released_backups(archive_path):
             # The cluster id is compared after the verification.
             assert "the backup is of cluster" in verify_backup(backup), archive_path
+
+
+def test_backup_of_an_unused_namespace_with_a_long_log_is_complete(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    path = tmp_path / "backup"
+    # Each backup extends the log of partition 0, which must have its header after 32 entries.
+    for _ in range(34):
+        cluster.run_command("admin", "backup", path)
+        cluster.run_command("admin", "backup", "--release", path)
+        path.unlink()
