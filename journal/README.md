@@ -130,6 +130,7 @@ Model-labelled reviews of designs and tests.
 - [Review of the changes for 0.6.0](reviews/review-of-0.6.0.md)
 - [Safety review](reviews/safety-review.md)
 - [Review of snapshots, mirrors and six limits of FUSE](reviews/snapshots-and-mirrors.md)
+- [Review of takeovers, added partitions, backups and access control](reviews/takeovers-partitions-and-access.md)
 - [Review of volumes, write-once trees and published trees](reviews/volumes-and-immutable-trees.md)
 - [Review of write leases, read leases and datagrams](reviews/write-lease-review.md)
 
