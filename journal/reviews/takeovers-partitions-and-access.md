@@ -57,4 +57,6 @@ These verdicts come from reading the differences.
 | Unknown backup format, RocksDB's compression, `recovery_test.cpp`, the checker's directories | As strict |
 | `BottleneckTest` with shared processors | The higher rate makes `SustainedRateIsNearTheCapacity` easier, and the others harder |
 | `LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSeconds` (2e82c4ea) | **Weaker in one respect:** it no longer requires stable leaders after the hand-over |
-| The restored limits of `GoodputOf3000Clients` | Not checked |
+| `GoodputOf3000ClientsStaysAtTheCapacity` | **Still weaker:** a miss of the old limits is now a known issue, not a failure |
+| `test_only_an_unfinished_restore_is_resumed` | Stricter |
+| The mirror's comparison of trees | Still exact, for a weaker promise: a directory target's root gains `u+rx` |
