@@ -97,3 +97,6 @@ The base level now has 32 MiB. In two simultaneous local clusters, compaction fo
 - In the first 10 s, 3,000 new clients create 12,000 logs and connect to most metadata nodes. 0.6% of those writes failed, and 23 had an unknown outcome. A client has no hint of a
   partition's leader, so its first call can need two handshakes.
 - The slowest library call took 2.48 s, in second 1. It was not traced.
+- On one idle host, 1,000 nodes with 1% slow had a p99 of 42, 68 and 30 ms, against 29, 34 and 32 ms for 0.5.0 in alternating runs. p99.9 was 208 to 229 ms, against 281 to 309.
+  With 300 nodes, most seconds had a p99 of 3.3 to 5 ms in both versions, with or without slow nodes. But one second, 4 to 5 s after the clients' start, had up to 300 ms,
+  also without a fault. In the runs with delays from 3 ms, it had 64 to 301 ms, against 20 to 38 ms for 0.5.0. Its cause is unknown; a profile on a busy host showed nothing.
