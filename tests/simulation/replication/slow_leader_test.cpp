@@ -307,8 +307,15 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
   cluster.get_host(leader_ids[0]).set_network_delay(30ms);
   cluster.simulator.run_for(5s);
   EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
+  const std::vector<NodeId> new_leader_ids = find_leaders();
   cluster.simulator.run_for(15s);
-  EXPECT_EQ(std::ranges::count(find_leaders(), leader_ids[0]), 0);
+  const std::vector<NodeId> last_leader_ids = find_leaders();
+  EXPECT_EQ(std::ranges::count(last_leader_ids, leader_ids[0]), 0);
+  int move_count = 0;
+  for (GroupId group_id = 0; group_id < kVoterCount; ++group_id)
+    move_count += last_leader_ids[group_id] != new_leader_ids[group_id];
+  // The node that has gained a group may hand one over.
+  EXPECT_LE(move_count, 1);
 }
 
 TEST_P(SlowLeaderTest, RiseOfAllRoundTripsMovesNoLeader) {
