@@ -28,7 +28,18 @@ The kernel evicts its cached ACL before it sends a GETATTR, not after the reply.
 | A test with one process that repeats `fgetxattr` | It failed without a defence, for a file and for a directory |
 | Fetch the attributes for a GETXATTR while a GETATTR of the directory is pending (`b4902a78`) | Removed. It did not cover files, nor a GETXATTR that overtakes the GETATTR |
 | Invalidate the inode when the mount sees a new ACL | Chosen. The kernel then also discards the reply's mode, which the mount restores only for regular files |
-| A timeout of 0 for one second | Kept for directories whose mode has changed too. One check can then still use the old ACL |
+| A timeout of 0 for one second | Kept for directories whose mode has changed too, because a lookup under a new name evicts nothing. Alone, it let one check use the old ACL |
+| Fetch the attributes for every GETXATTR of a directory | Chosen. `__get_acl` caches only the reply to a request that follows the eviction, so that reply is recent enough. Without a read lease, a check by a non-owner takes one more round trip |
+
+`fgetxattr` revalidates nothing: `__get_acl` in `fs/posix_acl.c` returns the cached ACL, which has no timeout.
+It caches a reply only if its sentinel is still in the inode, and `FUSE_NOTIFY_INVAL_INODE` removes the sentinel.
+
+| Attempt | Result |
+|---|---|
+| Invalidate a regular file before each reply with an ACL | Chosen, except with `attribute_timeout_ms`, whose cache each check would empty. An open by a non-owner costs an inspection and a notification more; other calls that read the ACL cost a round trip |
+| The same for directories | Built. `fgetxattr` was correct, but the owner kept access after a `chmod`: `test_concurrent_acl_queries_do_not_hide_a_new_directory_mode` failed. The notification discards the reply to a GETATTR that the mount may not have received yet |
+| Restore that mode as for files | By reading: the refresh looks the inode up under another name, which would move a directory |
+| Invalidate a directory just before its read lease ends | Not built. A directory that has just changed gets no lease, and a paused mount misses the time |
 
 ## Tests
 

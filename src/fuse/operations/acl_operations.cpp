@@ -1,11 +1,15 @@
 #include "fuse/operations/acl_operations.h"
 
+#include <sys/syscall.h>
+
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/attribute_change.h"
 
 namespace quorumfs {
 namespace {
 
+// The kernel caches this reply, and another thread's permission check can use it. That check has
+// evicted the cached ACL at its start, so a result from after this request is recent enough.
 KernelRequest::Handler fetch_acl(KernelRequest& request, fuse_ino_t node_id, std::string name,
                                  size_t buffer_size) {
   MountContext& context = request.get_context();
@@ -18,6 +22,28 @@ KernelRequest::Handler fetch_acl(KernelRequest& request, fuse_ino_t node_id, std
   }
   reply_with_acl(request.get_raw_request(), node->kernel_attributes.get_latest(), name,
                  buffer_size);
+  co_return Result<void>{};
+}
+
+// fgetxattr(2) would return a cached ACL without a request. An invalidation before the reply keeps
+// the kernel from caching it. It also discards concurrent attribute replies, which
+// AttributeRefresher compensates only for regular files.
+KernelRequest::Handler report_uncached_acl(KernelRequest& request, fuse_ino_t node_id,
+                                           std::string name, size_t buffer_size) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const SystemCall call =
+      co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+  FileAttributes attributes = node->kernel_attributes.get_latest();
+  // The permission check of an open has just fetched the attributes.
+  if (call.number != SYS_openat) {
+    Result<FileAttributes> result = co_await context.client.get_attributes(node->handle);
+    if (!has_error(result, ErrorCode::kFileGone)) {
+      QFS_CO_ASSIGN_OR_RETURN(attributes, std::move(result));
+    }
+  }
+  context.session.discard_earlier_attribute_replies(node_id);
+  reply_with_acl(request.get_raw_request(), attributes, name, buffer_size);
   co_return Result<void>{};
 }
 
@@ -40,17 +66,19 @@ void reply_with_acl(fuse_req_t request, const FileAttributes& attributes, std::s
   fuse_reply_err(request, ENODATA);
 }
 
-// A permission check or a lookup has just fetched the attributes, but a path reaches the root
-// without either.
 void handle_acl_query(fuse_req_t request, fuse_ino_t node_id, const char* name,
                       size_t buffer_size) {
   MountContext& context = KernelSession::get_context(request);
-  const MountNode& node = *context.nodes.get_node(node_id);
-  if (node_id == FUSE_ROOT_ID &&
-      !context.attribute_refresher.is_own_thread(fuse_req_ctx(request)->pid)) {
-    return dispatch_request<fetch_acl>(request, node_id, name, buffer_size);
+  const FileAttributes& latest = context.nodes.get_node(node_id)->kernel_attributes.get_latest();
+  const bool is_cacheable_file =
+      latest.is_regular_file() && (latest.is_immutable || context.options.attribute_timeout > 0s);
+  if (is_cacheable_file || context.attribute_refresher.is_own_thread(fuse_req_ctx(request)->pid)) {
+    reply_with_acl(request, latest, name, buffer_size);
+  } else if (latest.is_regular_file()) {
+    dispatch_request<report_uncached_acl>(request, node_id, name, buffer_size);
+  } else {
+    dispatch_request<fetch_acl>(request, node_id, name, buffer_size);
   }
-  reply_with_acl(request, node.kernel_attributes.get_latest(), name, buffer_size);
 }
 
 KernelRequest::Handler change_acl(KernelRequest& request, MountNode& node, std::string name,

@@ -250,17 +250,49 @@ def test_published_directory_does_not_keep_its_earlier_acl(shared_cluster, share
         os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(0, other_permissions=1))
         shared_cluster.run_command("publish", "--yes", f"/{shared_directories[0].name}")
         time.sleep(1.2)  # The partition grants no read lease in the second after a conflict.
-        is_readable()  # See stale-acl-by-descriptor.
         assert is_readable() is False
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="stale-acl-by-descriptor")
-def test_descriptor_returns_the_acl_that_another_mount_has_set(shared_directories):
+def test_directory_acl_and_mode_change_at_once_with_concurrent_queries(shared_directories):
+    os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(0))
+    with query_acl_concurrently(shared_directories[1]) as is_readable:
+        for is_granted in [True, False] * 20:
+            acl = make_acl(7 * is_granted, other_permissions=int(is_granted))
+            os.setxattr(shared_directories[0], ACCESS_ACL, acl)
+            assert is_readable() == is_granted
+
+
+def test_concurrent_acl_queries_do_not_hide_a_new_directory_mode(shared_directories):
+    os.chown(shared_directories[0], 1001, 0)
+    os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(0))
+    with query_acl_concurrently(shared_directories[1]) as is_readable:
+        for is_granted in [False, True] * 20:
+            os.chmod(shared_directories[0], 0o770 if is_granted else 0o070)
+            assert is_readable() == is_granted
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, os.O_WRONLY, os.O_PATH])
+def test_descriptor_returns_the_acl_that_another_mount_has_set(shared_directories, flags):
     (shared_directories[0] / "file").touch()
-    os.setxattr(shared_directories[0] / "file", ACCESS_ACL, make_acl(7))
-    with open_descriptor(shared_directories[1] / "file", os.O_WRONLY) as descriptor:
+    with open_descriptor(shared_directories[1] / "file", flags) as descriptor:
+        link_path = f"/proc/self/fd/{descriptor}"
+        target = link_path if flags == os.O_PATH else descriptor
+        for permissions in [7, 0, 5]:
+            os.setxattr(shared_directories[0] / "file", ACCESS_ACL, make_acl(permissions))
+            assert os.getxattr(target, ACCESS_ACL) == make_acl(permissions)
+        # The permission check of this open also reads the ACL.
+        assert call_as_user(1001, "/", lambda: os.open(link_path, os.O_RDONLY) >= 0) is True
+        os.removexattr(shared_directories[0] / "file", ACCESS_ACL)
+        with expect_errno(errno.ENODATA):
+            os.getxattr(target, ACCESS_ACL)
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="stale-acl-by-descriptor")
+def test_directory_descriptor_returns_the_acl_that_another_mount_has_set(shared_directories):
+    os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(7))
+    with open_descriptor(shared_directories[1], os.O_RDONLY) as descriptor:
         assert os.getxattr(descriptor, ACCESS_ACL) == make_acl(7)
-        os.setxattr(shared_directories[0] / "file", ACCESS_ACL, make_acl(0))
+        os.setxattr(shared_directories[0], ACCESS_ACL, make_acl(0))
         acl_before_fstat = os.getxattr(descriptor, ACCESS_ACL)
         os.fstat(descriptor)
         assert os.getxattr(descriptor, ACCESS_ACL) == make_acl(0)
