@@ -41,16 +41,6 @@ bool is_core_dump(const KernelRequest& request, int flags) {
   return (flags & kCoreDumpFlags) == kCoreDumpFlags && is_dumping_core(request.get_caller().pid);
 }
 
-// A write that a frozen or published file refuses must fail at once.
-bool may_buffer_writes(const MountContext& context, const OpenFile& file) {
-  const MountNode& node = *file.node;
-  const FileAttributes& attributes = node.kernel_attributes.get_latest();
-  if (attributes.has_final_contents()) return false;
-  if (attributes.is_write_once)
-    return context.client.get_writer_registry().is_registered(node.handle);
-  return context.options.is_writeback || node.is_buffered || file.is_core_dump;
-}
-
 // Sets the fields of `file` for the reply that the caller sends next.
 void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
                    fuse_file_info& file, PendingWriter& writer, std::shared_ptr<void> watch,
@@ -358,6 +348,16 @@ bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& f
   const uint32_t required_bits =
       (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
   return (granted_bits & required_bits) == required_bits;
+}
+
+// A write that a frozen or published file refuses must fail at once.
+bool may_buffer_writes(const MountContext& context, const OpenFile& file) {
+  const MountNode& node = *file.node;
+  const FileAttributes& attributes = node.kernel_attributes.get_latest();
+  if (attributes.has_final_contents()) return false;
+  if (attributes.is_write_once)
+    return context.client.get_writer_registry().is_registered(node.handle);
+  return context.options.is_writeback || node.is_buffered || file.is_core_dump;
 }
 
 std::shared_ptr<WriteBuffer> acquire_write_buffer(MountContext& context, MountNode& node,

@@ -30,6 +30,8 @@ void restore_references(MountContext& context, const FileReferences& references,
   if (file.claim) file.claim = context.client.claim_file(*file.claim);
   if (references.watch) file.watch = context.open_file_updater.restore_watch(*references.watch);
   if (!references.has_write_buffer) return;
+  // The takeover can have removed the option `writeback`. A failed buffer accepts no write.
+  if (!references.write_error && !may_buffer_writes(context, file)) return;
   // A handle that was opened after the failure must not share it.
   std::weak_ptr<WriteBuffer> other_buffer;
   if (references.write_error) other_buffer.swap(file.node->write_buffer);

@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
-#include <algorithm>
 #include <filesystem>
+#include <set>
 
 #include "fuse/mount_point/mount_point.h"
 
@@ -27,6 +27,13 @@ Result<void> check_own_files(const std::string& mount_point) {
                       read_symlink(path, error).native());
   }
   return {};
+}
+
+// Omits `rw` where it is only the default.
+std::set<std::string> get_kernel_option_set(const MountOptions& options) {
+  std::set<std::string> names(options.kernel_options.begin(), options.kernel_options.end());
+  if (!names.contains("ro")) names.erase("rw");
+  return names;
 }
 
 }  // namespace
@@ -87,7 +94,7 @@ Result<void> Predecessor::read_state(const MountStateHeader& own_header) {
 }
 
 Result<void> Predecessor::check_options(const MountOptions& options) const {
-  if (std::ranges::is_permutation(options.kernel_options, options_.kernel_options) &&
+  if (get_kernel_option_set(options) == get_kernel_option_set(options_) &&
       options.attribute_timeout == options_.attribute_timeout &&
       options.device_minor == options_.device_minor) {
     return {};

@@ -17,8 +17,8 @@ import pytest
 
 from local_cluster import BINARY, wait_until
 from mount_support import (
-    add_mount, expect_errno, is_process_running, join_processes, open_descriptor, run_as_user,
-    run_container, start_process,
+    add_mount, expect_errno, is_process_running, join_processes, open_descriptor, pause_mount,
+    run_as_user, run_container, start_process,
 )
 from mount_variants import repeat_in_background
 from test_kernel_attributes import requires_root
@@ -85,6 +85,22 @@ def test_descriptors_listings_and_working_directories_stay_valid(mount, remote):
         os.write(log, b" after")
         os.fsync(log)
         assert Path("../log").read_text() == (remote / "log").read_text() == "before after"
+
+
+@pytest.mark.parametrize("mount", ["writeback"], indirect=True)
+def test_takeover_without_writeback_ends_the_buffering_of_open_files(mount, remote):
+    descriptor = mount.open_file("file")
+    os.write(descriptor, b"a")
+    mount.replace_process("-o", "hard")
+    for length in range(2, 12):
+        pid = mount.get_pid()
+        os.write(descriptor, b"a")
+        with pause_mount(pid):
+            assert (remote / "file").stat().st_size == length
+
+
+def test_takeover_need_not_repeat_the_default_option_rw(mount):
+    mount.replace_process("-o", "writeback")
 
 
 def test_locks_and_their_waiters_continue(mount, remote):
