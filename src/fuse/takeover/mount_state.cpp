@@ -7,6 +7,33 @@
 namespace quorumfs {
 namespace {
 
+struct AnyInitializer {
+  template <typename T>
+  operator T() const {  // NOLINT(google-explicit-constructor)
+    std::abort();
+  }
+};
+
+// Returns how many members of the aggregate T are not in its get_state_fields().
+template <typename T, typename... Initializers>
+consteval size_t count_omitted_members() {
+  if constexpr (requires { T{Initializers{}..., AnyInitializer{}}; }) {
+    return count_omitted_members<T, Initializers..., AnyInitializer>();
+  } else {
+    return sizeof...(Initializers) -
+           std::tuple_size_v<decltype(std::declval<T&>().get_state_fields())>;
+  }
+}
+
+// If one of these fails, append the new member to get_state_fields().
+static_assert(count_omitted_members<FileAttributes>() == 0);
+static_assert(count_omitted_members<MappingState>() == 0);
+static_assert(count_omitted_members<WriteState>() == 0);
+// `creation_predictor` is only a hint, and the open files restore `write_buffer`.
+static_assert(count_omitted_members<MountNode>() == 2);
+// The successor acquires `node`, `write_buffer`, `watch` and `mount_reference` again.
+static_assert(count_omitted_members<OpenFile>() == 4);
+
 // The members of an OpenFile that refer to shared objects.
 struct FileReferences {
   auto get_state_fields() { return std::tie(node_id, has_write_buffer, write_error, watch); }
