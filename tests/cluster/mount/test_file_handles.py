@@ -89,3 +89,19 @@ def test_handle_is_not_reported_as_stale_in_an_outage(start_cluster):
         cluster.kill_nodes(range(14))
         with expect_errno(errno.ENOMEM), open_handle(root, handle):
             pass
+
+
+@pytest.mark.parametrize("rewrite_count", [6, pytest.param(7, marks=pytest.mark.xfail(
+    reason="known issue handle-of-rewritten-file", strict=True, raises=OSError))])
+def test_handle_is_valid_beside_an_open_earlier_generation(
+    shared_cluster, shared_directories, rewrite_count
+):
+    writer, reader = shared_directories[:2]
+    shared_cluster.run_command("write-once", "on", f"/{writer.name}")
+    (writer / "frame").write_text("old")
+    file_system = quorumfs.FileSystem(shared_cluster.config_path)
+    with open(reader / "frame"):
+        for _ in range(rewrite_count):
+            file_system.recreate(f"/{writer.name}/frame").close()
+        with open_handle(reader, get_handle(writer / "frame")) as file:
+            assert os.fstat(file).st_size == 0
