@@ -97,3 +97,10 @@ Such a segment is now replaced once both have been overdue for 150 ms, instead o
 Three slow members of 18 nodes still give about 1.5 for p99 and 3.8 for p99.9, in the median seed. Nearly 1% of the writes are affected, so the worst of four seeds had a p99 ratio of 1.5 before and 3.7 after.
 The cause: the verdict needs four checks, about 120 ms. At 1% slow nodes that concerns 0.03% of the segments, so it was not shortened.
 With 1% of 100 nodes delayed by 500 ms for 30 s, leaders included, the worst of four seeds had 1.02 for p99 and 1.04 for p99.9, before this change.
+
+## The peer lag delayed the replacement of a segment on a hung disk
+
+With 12 of 14 nodes up, a write to a hung disk succeeds only through a new segment on the same nodes, which is opened 600 ms after the stripe is due.
+The allowance for the peers' recent lag postponed that by up to 350 ms, so on a busy host the write missed its deadline. In the simulator, it failed at a lag of 200 ms and passed at 100 ms.
+The quorum's expiry now excludes the lag. Slow-node verdicts still include it.
+One run with real processes had 15 refused writes on one client. The simulation gave only one, so that run is not fully explained.

@@ -159,9 +159,13 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
   if (!transfer.median_latency) co_return;
   Runtime& runtime = context_.runtime;
   OpenSegment& segment = *transfer.segment;
-  const OverdueSchedule schedule(
-      transfer.start_time, std::max(*transfer.median_latency, median_latency_.get_upper_bound()),
-      health_.compute_peer_lag(segment.members));
+  const Duration peer_latency =
+      std::max(*transfer.median_latency, median_latency_.get_upper_bound());
+  const OverdueSchedule schedule(transfer.start_time, peer_latency,
+                                 health_.compute_peer_lag(segment.members));
+  // Excludes the peer lag, which would leave no time for a new segment before the write's deadline.
+  const TimePoint quorum_expiry_time =
+      OverdueSchedule(transfer.start_time, peer_latency).due_time + kQuorumExpiry;
   int check_count = 0;
   while (transfer.get_pending_shards().any() &&
          !co_await transfer.sender_queue.wait(schedule.get_next_check_time(runtime.get_time()))) {
@@ -172,7 +176,7 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     if (++check_count <= OverdueSchedule::kToleratedCheckCount || !transfer.is_quorum_impaired())
       continue;
     segment.has_overdue_quorum = true;
-    segment.has_expired_quorum |= runtime.get_time() >= schedule.due_time + kQuorumExpiry;
+    segment.has_expired_quorum |= runtime.get_time() >= quorum_expiry_time;
     health_.get_change_queue().notify_all();
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }

@@ -80,6 +80,29 @@ TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedWithoutASpareNode) {
   EXPECT_EQ(cluster.directory.open_count, 2);
 }
 
+TEST(StalledNodeTest, RecentPeerLagDoesNotDelayTheReplacementOfASegmentOnAHungDisk) {
+  for (const Duration peer_lag : {0ms, 100ms, 200ms, 400ms}) {
+    SCOPED_TRACE(testing::Message() << "peer_lag is " << peer_lag / 1ms << " ms");
+    FakeCluster cluster(kShardCount);
+    const SegmentId segment_id = cluster.warm_up().segment_id();
+    for (const auto& node : cluster.nodes) {
+      node->disk_delay = 20ms + peer_lag;
+      ASSERT_TRUE(is_ok(cluster.write_data("data")));
+      node->disk_delay = 20ms;
+    }
+    cluster.simulator.run_for(500ms);
+    cluster.directory.latency = 50ms;
+    for (const int index : {0, 1}) cluster.nodes[index]->stop();
+    cluster.nodes[2]->hung_segment_ids = {segment_id};
+    // The writes continue beyond the timeout of the hung shard.
+    for (int i = 0; i < 30; ++i) {
+      EXPECT_TRUE(is_ok(cluster.write_data("data"))) << "write " << i;
+      cluster.simulator.run_for(300ms);
+    }
+    EXPECT_EQ(cluster.directory.open_count, 2);
+  }
+}
+
 TEST(StalledNodeTest, WritesSucceedWhileThreeStalledDisksChangeEveryThreeSeconds) {
   FakeCluster cluster(18);
   for (int round = 0; round < 18; ++round) {
