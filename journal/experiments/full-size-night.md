@@ -99,4 +99,7 @@ The base level now has 32 MiB. In two simultaneous local clusters, compaction fo
 - The slowest library call took 2.48 s, in second 1. It was not traced.
 - On one idle host, 1,000 nodes with 1% slow had a p99 of 42, 68 and 30 ms, against 29, 34 and 32 ms for 0.5.0 in alternating runs. p99.9 was 208 to 229 ms, against 281 to 309.
   With 300 nodes, most seconds had a p99 of 3.3 to 5 ms in both versions, with or without slow nodes. But one second, 4 to 5 s after the clients' start, had up to 300 ms,
-  also without a fault. In the runs with delays from 3 ms, it had 64 to 301 ms, against 20 to 38 ms for 0.5.0. Its cause is unknown; a profile on a busy host showed nothing.
+  also without a fault. In the runs with delays from 3 ms, it had 64 to 301 ms, against 20 to 38 ms for 0.5.0. With 4 partitions it reached 660 ms.
+  In that second, 30% of the samples were in libcrypto, so it is a burst of handshakes. The likely source is the leaders' first contact with every storage node, one `check_interval` after the first segments.
+  Charging 20 requests of the probes' budget per new connection gained nothing: 342, 178 and 369 ms, against 315, 17 and 240. It was not kept.
+  The next suspect is `NodeFragmentMonitor`, which has the same interval. A node's first leadership at full size may cause the same burst.
