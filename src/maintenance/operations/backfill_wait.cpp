@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/map_update.h"
+#include "cluster/methods.h"
+#include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/lease_migration_check.h"
 #include "maintenance/operations/storage_survey.h"
 #include "maintenance/operations/voter_wait.h"
@@ -128,11 +131,29 @@ class BackfillWait {
   BackfillProgress progress_{.reason = "not every partition has answered"};
 };
 
+// The view's map may be from a node that has just restarted, and lacks the end of its maintenance.
+Task<void> fetch_controller_maps(RpcClient& rpc_client, ClusterView& view) {
+  const auto map = view.get_map();
+  const auto& member_ids = view.find_group(kControllerGroupId)->member_ids();
+  proto::GetClusterMapRequest request;
+  request.set_known_version(map->version());
+  const Deadline deadline = rpc_client.get_runtime().get_time() + 1s;
+  co_await run_concurrently(member_ids.size(), [&](size_t index) -> Task<void> {
+    const std::optional<Peer> peer = view.find_peer(member_ids[static_cast<int>(index)]);
+    if (!peer) co_return;
+    auto update = co_await rpc_client.call(*peer, kGetClusterMap, request, deadline);
+    if (update) std::ignore = apply_map_update(view, std::move(*update));
+  });
+}
+
 }  // namespace
 
 Task<Result<void>> wait_for_backfill(GroupClient& group_client, ClusterView& cluster_view,
                                      Deadline deadline,
                                      std::function<void(const BackfillProgress&)> report_progress) {
+  if (!cluster_view.get_map()->rack_maintenance().rack().empty()) {
+    co_await fetch_controller_maps(group_client.get_rpc_client(), cluster_view);
+  }
   BackfillWait wait(group_client, cluster_view, std::move(report_progress));
   Runtime& runtime = Runtime::get_current();
   TaskScope scope(runtime);

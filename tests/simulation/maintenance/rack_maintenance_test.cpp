@@ -2,6 +2,7 @@
 #include "admin/rack_maintenance.h"
 
 #include "cluster/map_records.h"
+#include "maintenance/operations/backfill_wait.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
 namespace quorumfs {
@@ -81,6 +82,18 @@ TEST_F(RackMaintenanceTest, StoppedRackIsNotRepairedAndNewDataGetsAllShards) {
   EXPECT_EQ(get_shard_nodes("old"), shard_nodes_);
   crash_nodes({shard_nodes_.begin(), shard_nodes_.begin() + 4});
   EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(RackMaintenanceTest, BackfillWaitIsNotRefusedForTheMaintenanceOfAnOldMap) {
+  ASSERT_TRUE(is_ok(start_maintenance(rack_index_)));
+  AdminContext context = get_context();
+  ClusterView old_view;
+  old_view.update_map(*context.view.get_map());
+  ASSERT_TRUE(
+      is_ok(run_as_administrator(end_rack_maintenance(context, std::to_string(rack_index_)))));
+  EXPECT_TRUE(is_ok(run_as_administrator(
+      quorumfs::wait_for_backfill(context.group_client, old_view, simulator_.get_time() + 1min,
+                                  [](const BackfillProgress&) {}))));
 }
 
 TEST_F(RackMaintenanceTest, SegmentWithAThirdLossIsRepairedWholly) {
