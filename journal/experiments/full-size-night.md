@@ -15,6 +15,8 @@
    evidence behind it, so several small clusters run at once on the same noisy machines.
 7. Those runs ended before the first epoch. Does the p99 stay flat through two epochs, with merging and scrubs, and does a power loss of all nodes then lose nothing?
    One host has no power loss, and its timings follow its other load. The 30-node cluster answers it.
+8. What are the release's p99, its cost per write and its highest rate on the 30-node cluster, against the floor, `77e9cc0` and `c39e41d`? Those goals are defined on that cluster,
+   and its last figures precede most of the work on cost.
 
 ## The runs
 
