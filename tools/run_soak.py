@@ -20,10 +20,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-NODE_COUNT = 18
+CLUSTER_SIZE = 18
 # A restart hides a leak, so the other nodes are never killed, and only they are sampled.
-KILLABLE_NODES = range(0, NODE_COUNT, 2)
-SAMPLED_NODES = range(1, NODE_COUNT, 2)
+KILLABLE_NODES = range(0, CLUSTER_SIZE, 2)
+SAMPLED_NODES = range(1, CLUSTER_SIZE, 2)
 VOLUME = "/night"
 RETAINED_SNAPSHOT_COUNT = 2
 SAMPLE_SECONDS = 10
@@ -95,14 +95,14 @@ class Soak:
         self.run_quorumfs("cluster", "up", self.directory)
 
     def pause_nodes(self, node_count: int) -> None:
-        nodes = self.random.sample(range(NODE_COUNT), node_count)
+        nodes = self.random.sample(range(CLUSTER_SIZE), node_count)
         self.signal_nodes(nodes, signal.SIGSTOP)
         time.sleep(self.period_seconds / 9)
         for node in nodes:
             os.kill(self.get_pid(f"node.{node}"), signal.SIGCONT)
 
     def delay_node(self, option: str) -> None:
-        node = self.random.randrange(NODE_COUNT)
+        node = self.random.randrange(CLUSTER_SIZE)
         self.record_event("fault", fault=option, nodes=[node])
         self.run_quorumfs("fault", f"node.{node}", option)
         time.sleep(self.period_seconds * 2 / 3)
@@ -177,7 +177,7 @@ def main() -> None:
     parser.add_argument("--idle-minutes", type=int, default=10, help="sampled after the load")
     arguments, options = parser.parse_known_args()
     soak = Soak(arguments.binary, arguments.directory, arguments.period)
-    soak.run_quorumfs("cluster", "up", soak.directory, f"--nodes={NODE_COUNT}", "--mounts=1",
+    soak.run_quorumfs("cluster", "up", soak.directory, f"--nodes={CLUSTER_SIZE}", "--mounts=1",
                       "--mount-options=hard")
     try:
         soak.run_night(arguments.duration, 60 * arguments.idle_minutes, options)
