@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <linux/limits.h>
+#include <sys/statvfs.h>
 #include <sys/xattr.h>
 
 #include <filesystem>
@@ -17,10 +18,16 @@ std::string get_descriptor_path(int descriptor) {
   return fmt::format("/proc/self/fd/{}/", descriptor);
 }
 
-// A repetition would fail again. ext4 gives ENOSPC for attributes beyond one block.
+// A repetition would fail again.
 bool is_permanent_refusal(int errno_value) {
   return errno_value == EPERM || errno_value == ENOTSUP || errno_value == E2BIG ||
-         errno_value == ERANGE || errno_value == ENOSPC || errno_value == EINVAL;
+         errno_value == ERANGE || errno_value == EINVAL;
+}
+
+bool has_free_space(int descriptor) {
+  constexpr uint64_t kMinFreeBytes = 16 << 20;
+  struct statvfs usage{};
+  return fstatvfs(descriptor, &usage) == 0 && usage.f_bavail * usage.f_frsize >= kMinFreeBytes;
 }
 
 }  // namespace
@@ -178,10 +185,13 @@ Result<void> LocalEntry::set_extended_attributes(const ExtendedAttributes& attri
   // In this order, an ACL removes the owner's write permission only after the "user." attributes.
   for (auto attribute = attributes.rbegin(); attribute != attributes.rend(); ++attribute) {
     const auto& [name, value] = *attribute;
+    const bool had_space = has_free_space(get_directory());
     if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) == 0) continue;
     const int errno_value = errno;
     Failure failure = make_system_error(errno_value, fmt::format("setxattr {} of {}", name, path_));
-    if (!is_permanent_refusal(errno_value)) return failure;
+    // ext4 gives ENOSPC for attributes beyond one block too.
+    const bool is_too_large = errno_value == ENOSPC && had_space && has_free_space(get_directory());
+    if (!is_too_large && !is_permanent_refusal(errno_value)) return failure;
     report_omission(failure.value());
   }
   return {};

@@ -12,6 +12,7 @@ import uuid
 
 import pytest
 
+from disk_support import mount_ext4_image
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 
@@ -312,3 +313,27 @@ def test_file_beyond_the_limits_of_a_directory_does_not_stop_the_mirror(
     os.truncate(file, 4)
     os.removexattr(file, "user.large")
     check_mirror_run(shared_cluster, volume, tmp_path, "--to-directory", tmp_path)
+
+
+def test_attributes_are_copied_after_the_target_was_full(shared_cluster, volume, tmp_path):
+    files = [shared_cluster.mounts[0] / volume / str(index) for index in range(200)]
+    for file in files:
+        file.touch()
+    with mount_ext4_image(tmp_path / "disk", tmp_path / "image", 32 << 20) as disk:
+        target = disk / "target"
+        target.mkdir()
+        check_mirror_run(shared_cluster, volume, target, "--to-directory", target)
+        for file in files:
+            os.setxattr(file, "user.note", os.urandom(500))
+        with open(disk / "filler", "wb", buffering=0) as filler:
+            with pytest.raises(OSError, match="No space"):
+                while True:
+                    filler.write(bytes(4096))
+            os.fsync(filler.fileno())
+            # Leaves space for the mirror's state, but not for a block of attributes per file.
+            filler.truncate(filler.tell() - (64 << 10))
+        result = shared_cluster.run_command(
+            "mirror", volume, "--name", "offsite", "--to-directory", target, check=False)
+        assert result.returncode != 0 and "setxattr" in result.stderr
+        (disk / "filler").unlink()
+        check_mirror_run(shared_cluster, volume, target, "--to-directory", target)
