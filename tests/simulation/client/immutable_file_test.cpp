@@ -9,6 +9,7 @@
 #include "protocol/claim_timing.h"
 #include "protocol/writer_timing.h"
 #include "simulation/client/client_fixture.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -83,6 +84,16 @@ TEST_F(ImmutableFileTest, OtherWriterPreventsTheFreezeUntilItsRegistrationExpire
   simulator.run_for(kWriterTimeout);
   EXPECT_TRUE(write_and_close());
   EXPECT_TRUE(is_error(append_text(*first, "more"), ErrorCode::kNotPermitted));
+}
+
+TEST_F(ImmutableFileTest, OtherWriterPreventsTheFreezeAfterAStepOfTheWallClock) {
+  get_value(run(*first, first->set_attributes(file, {.is_write_once = true})));
+  open_for_writing(*second);
+  for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).shift_wall_clock(kWriterTimeout);
+  open_for_writing(*first);
+  get_value(append_text(*first, "data"));
+  const bool is_frozen = close_writer(*first);
+  check_known_issue(!is_frozen, "the step ends the registration; is_frozen", is_frozen);
 }
 
 TEST_F(ImmutableFileTest, FileWhoseLastWriterFailedIsNotFrozenByAnEarlierWriter) {
