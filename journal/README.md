@@ -332,6 +332,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
+- [`.snapshots` exposed files that were never readable](bugs/snapshot-exposes-private-files.md)
 - [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)
 - [copy_file_range between two mounts copied overwritten bytes](bugs/stale-copy-between-mounts.md)
 - [A mount kept a directory's old times](bugs/stale-directory-times.md)

@@ -30,7 +30,7 @@ Two failures were the test's own: it compared with a mount's cached directory ti
 | A killed `--resume` left temporary files for ever | The same |
 | `fsck` called an intact live file unreadable when only its snapshot had lost data | The same |
 | `.snapshots` kept its first listing after `rewinddir` | The same |
-| Moving a directory out of a private parent exposes its deleted files. A new real `.snapshots` is hidden for 1 s | Documented, not changed |
+| Moving a directory out of a private parent exposes its deleted files. A new real `.snapshots` is hidden for 1 s | The first is [fixed](../bugs/snapshot-exposes-private-files.md). The second is documented |
 | A sparse file of 32 TiB stops a mirror to ext4, even after its deletion, because each run first finishes the failed one | Fixed in 63f7919b, and checked again |
 | A diff or mirror fails with `not_found` if a deleted file's retention ends during the comparison of its extents. A repetition succeeds | Fixed in 1373d28f, and checked again |
 | In a snapshot, `df` shows the root volume and `access(W_OK)` succeeds. `read_snapshot_file` of a nested volume returns no error | Seen on 142de928, not checked again |

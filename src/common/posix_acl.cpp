@@ -68,6 +68,15 @@ Result<void> validate_acl(std::string_view acl) {
                     missing_tags);
 }
 
+std::vector<AclEntry> list_acl_entries(std::string_view acl) {
+  std::vector<AclEntry> entries;
+  for (size_t offset = kHeaderBytes; offset < acl.size(); offset += sizeof(Entry)) {
+    const Entry entry = read_entry(acl, offset);
+    entries.push_back({entry.e_tag, entry.e_perm, entry.e_id});
+  }
+  return entries;
+}
+
 bool is_extended_acl(std::string_view acl) { return acl.size() > get_entry_offset(3); }
 
 uint32_t get_acl_permissions(std::string_view acl) {

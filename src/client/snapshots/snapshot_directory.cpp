@@ -1,5 +1,7 @@
 #include "client/snapshots/snapshot_directory.h"
 
+#include <set>
+
 #include "client/snapshots/snapshots.h"
 #include "io/runtime/concurrent_loop.h"
 
@@ -89,6 +91,27 @@ Task<Result<SnapshotNode>> look_up_snapshot_node(Client& client, SnapshotInode d
   QFS_CO_ASSIGN_OR_RETURN(const DirectoryEntry entry,
                           co_await SnapshotReader(client).look_up_entry(directory, name));
   co_return SnapshotNode{directory.get_child(entry), *entry.attributes};
+}
+
+Task<Result<std::vector<FileAttributes>>> list_snapshot_ancestors(Client& client,
+                                                                  SnapshotNode directory) {
+  const SnapshotKey snapshot = directory.inode.snapshot;
+  std::vector<FileAttributes> ancestors;
+  std::set<InodeId> visited_ids{directory.inode.inode_id};
+  InodeId parent_id = directory.attributes.parent_id;
+  while (!visited_ids.contains(get_volume_root_id(snapshot.volume_id))) {
+    const Result<FileAttributes> parent =
+        co_await SnapshotReader(client).get_attributes({snapshot, parent_id});
+    if (has_error(parent, ErrorCode::kNotFound) || has_error(parent, ErrorCode::kFileGone) ||
+        !visited_ids.insert(parent_id).second) {
+      ancestors.emplace_back();
+      break;
+    }
+    QFS_CO_RETURN_IF_ERROR(parent);
+    ancestors.push_back(*parent);
+    parent_id = parent->parent_id;
+  }
+  co_return ancestors;
 }
 
 EntryPageReader make_readable_page_reader(Client& client, std::string path,

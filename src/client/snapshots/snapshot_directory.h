@@ -29,6 +29,11 @@ Task<Result<std::vector<std::pair<std::string, SnapshotNode>>>> list_directory_v
 Task<Result<SnapshotNode>> look_up_snapshot_node(Client& client, SnapshotInode directory,
                                                  std::string name);
 
+// Returns the ancestors that `directory` has in its snapshot, from its parent to the volume's root.
+// If a damaged snapshot has no such path, the last element has mode 0 and owner 0.
+Task<Result<std::vector<FileAttributes>>> list_snapshot_ancestors(Client& client,
+                                                                  SnapshotNode directory);
+
 // A live inode, or one that a path reaches through `.snapshots`.
 struct ReadableInode {
   // With `snapshot_inode`, its `handle` must not be passed to Client.

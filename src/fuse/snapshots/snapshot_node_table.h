@@ -33,6 +33,14 @@ struct SnapshotListing {
   bool has_more = true;
 };
 
+// The result of a lookup in a `.snapshots` directory.
+struct DirectoryVersion {
+  SnapshotNode node;
+  // Its ancestors in the snapshot that deny search permission to some user.
+  std::vector<FileAttributes> restricted_ancestors;
+  TimePoint expiry_time;
+};
+
 // The snapshot nodes that the kernel holds references to. Each has one entry, because a snapshot's
 // directory appears below the `.snapshots` of each of its ancestors, and the kernel allows a
 // directory only one name.
@@ -46,6 +54,10 @@ class SnapshotNodeTable {
   void remove_references(fuse_ino_t node_id, uint64_t count);
   // Valid until the next change of the table.
   const SnapshotNode& get_node(fuse_ino_t node_id) const { return slots_.at(node_id).node; }
+  // The cached lookups in the `.snapshots` directory `node_id`, by name. Valid like get_node().
+  std::map<std::string, DirectoryVersion>& get_cached_versions(fuse_ino_t node_id) {
+    return slots_.at(node_id).cached_versions;
+  }
 
   // Call it after the state is decoded.
   void link_decoded_entries();
@@ -60,6 +72,7 @@ class SnapshotNodeTable {
     SnapshotNode node;
     EntryMap::iterator entry;
     uint64_t lookup_count = 0;
+    std::map<std::string, DirectoryVersion> cached_versions;
   };
 
   fuse_ino_t next_node_id_;

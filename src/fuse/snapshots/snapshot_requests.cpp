@@ -2,6 +2,7 @@
 
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/acl_operations.h"
+#include "fuse/snapshots/search_permission.h"
 
 namespace quorumfs {
 namespace {
@@ -46,13 +47,45 @@ Result<void> reply_with_node(KernelRequest& request, fuse_ino_t parent_id, std::
   return {};
 }
 
+Task<Result<DirectoryVersion>> load_version(MountContext& context, fuse_ino_t list_id,
+                                            std::string name) {
+  SnapshotNodeTable& nodes = context.snapshot_nodes;
+  auto& cached_versions = nodes.get_cached_versions(list_id);
+  std::erase_if(cached_versions,
+                [&](const auto& entry) { return entry.second.expiry_time <= context.get_time(); });
+  if (cached_versions.contains(name)) co_return cached_versions.at(name);
+  DirectoryVersion version{.expiry_time = context.get_time() + kNameTimeout};
+  QFS_CO_ASSIGN_OR_RETURN(version.node, co_await look_up_snapshot_node(
+                                            context.client, nodes.get_node(list_id).inode, name));
+  QFS_CO_ASSIGN_OR_RETURN(version.restricted_ancestors,
+                          co_await list_snapshot_ancestors(context.client, version.node));
+  std::erase_if(version.restricted_ancestors, is_searchable_by_all);
+  // The kernel caches the others.
+  if (!version.restricted_ancestors.empty()) nodes.get_cached_versions(list_id)[name] = version;
+  co_return version;
+}
+
+// The kernel has checked only the live ancestors. It shares a cached entry among all users, so it
+// must not cache one that some user may not look up.
+Handler look_up_version(KernelRequest& request, fuse_ino_t list_id, std::string name) {
+  QFS_CO_ASSIGN_OR_RETURN(const DirectoryVersion version,
+                          co_await load_version(request.get_context(), list_id, name));
+  if (!may_search_directories(request.get_caller(), version.restricted_ancestors)) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "uid={} may not search an ancestor of the directory in snapshot {}",
+                         request.get_caller().uid, name);
+  }
+  co_return reply_with_node(request, list_id, name, version.node,
+                            version.restricted_ancestors.empty() ? kNameTimeout : 0s);
+}
+
 Handler handle_lookup(KernelRequest& request, fuse_ino_t parent_id, std::string name) {
   const SnapshotNode parent = get_node(request.get_raw_request(), parent_id);
+  if (parent.is_snapshot_list()) co_return co_await look_up_version(request, parent_id, name);
   QFS_CO_ASSIGN_OR_RETURN(
       const SnapshotNode node,
       co_await look_up_snapshot_node(request.get_context().client, parent.inode, name));
-  co_return reply_with_node(request, parent_id, name, node,
-                            parent.is_snapshot_list() ? kNameTimeout : kContentsTimeout);
+  co_return reply_with_node(request, parent_id, name, node, kContentsTimeout);
 }
 
 void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {

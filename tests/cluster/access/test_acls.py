@@ -211,6 +211,90 @@ def test_copies_and_snapshots_keep_and_enforce_acls(
         os.removexattr(directory / "restored", ACCESS_ACL)
 
 
+def test_moved_directory_does_not_expose_its_private_snapshot(shared_cluster, shared_directories):
+    volume, directory = f"/{shared_directories[0].name}/volume", shared_directories[0] / "volume"
+    shared_cluster.run_command("volume", "create", volume)
+    (directory / "private").mkdir(0o700)
+    (directory / "private/sequence/shot").mkdir(parents=True)
+    (directory / "private/sequence/shot/file").write_text("private")
+    shared_cluster.run_command("snapshot", "create", volume, "before")
+    (directory / "private/sequence/shot/file").unlink()
+    (directory / "private/sequence/shot").rename(directory / "shot")
+    (directory / "shot/file").write_text("public")
+    shared_cluster.run_command("snapshot", "create", volume, "after")
+
+    # Each read of root leaves the path in the kernel's cache.
+    for uid, name, expected in 2 * [(1001, "before", "EACCES"), (1001, "after", "public"),
+                                    (0, "before", "private")]:
+        path = Path("shot/.snapshots", name, "file")
+        assert call_as_user(uid, directory, path.read_text) == expected, (uid, name)
+
+
+PUBLIC_PATHS = [Path(f"{index}/parent/public") for index in range(60)]
+# The kernel checks the snapshot's ancestors on the first path, and the mount on the second.
+PATH_TEMPLATES = (".snapshots/first/{}", "{}/.snapshots/first")
+
+
+@pytest.fixture
+def random_snapshot_volume(shared_cluster, shared_directories):
+    """A public volume. In its snapshot `first`, the ancestors of PUBLIC_PATHS have random ACLs."""
+    volume, directory = f"/{shared_directories[0].name}/volume", shared_directories[0] / "volume"
+    shared_cluster.run_command("volume", "create", volume)
+    for path in PUBLIC_PATHS:
+        (directory / path).mkdir(parents=True)
+    ancestors = [directory / parent for path in PUBLIC_PATHS for parent in path.parents[:2]]
+    generator = random.Random(0)
+    for ancestor in ancestors:
+        os.chown(ancestor, generator.choice([0, *USER_IDS]), generator.choice(GROUP_IDS))
+        os.setxattr(ancestor, ACCESS_ACL, draw_acl(generator))
+    shared_cluster.run_command("snapshot", "create", volume, "first")
+    for ancestor in ancestors:
+        os.setxattr(ancestor, ACCESS_ACL, encode_acl(
+            (tag, 7, UNDEFINED_ID) for tag in (OWNER_TAG, OWNING_GROUP_TAG, OTHER_TAG)))
+    return directory
+
+
+def list_readable_paths_by_template():
+    return [{path for path in PUBLIC_PATHS if os.access(template.format(path), os.R_OK)}
+            for template in PATH_TEMPLATES]
+
+
+def test_snapshot_ancestors_grant_the_same_access_as_the_kernel(random_snapshot_volume):
+    for uid in GROUPS_BY_UID:
+        expected, paths = call_as_user(uid, random_snapshot_volume, list_readable_paths_by_template)
+        assert expected and (len(expected) == len(PUBLIC_PATHS)) == (uid == 0)
+        assert paths == expected, uid
+
+
+def test_snapshot_ancestors_grant_no_extra_access_with_unknown_groups(random_snapshot_volume):
+    # Like nfsd, access(2) overrides the credentials that /proc shows.
+    def list_paths_of_real_user():
+        os.setgroups(GROUPS_BY_UID[1002])
+        os.setresgid(2002, 0, 0)
+        os.setresuid(1002, 0, 0)
+        return list_readable_paths_by_template()
+
+    permitted_paths, paths = call_as_user(0, random_snapshot_volume, list_paths_of_real_user)
+    assert paths and paths <= permitted_paths
+
+
+@pytest.fixture
+def private_snapshot_list(shared_cluster, shared_directories):
+    """The `.snapshots` of a directory whose volume's root has mode 0700 in the snapshot `first`."""
+    volume, directory = f"/{shared_directories[0].name}/volume", shared_directories[0] / "volume"
+    shared_cluster.run_command("volume", "create", volume)
+    (directory / "shot").mkdir()
+    directory.chmod(0o700)
+    shared_cluster.run_command("snapshot", "create", volume, "first")
+    directory.chmod(0o755)
+    return directory / "shot/.snapshots"
+
+
+def test_snapshot_keeps_the_mode_of_the_volume_root(private_snapshot_list):
+    assert os.listdir(private_snapshot_list / "first") == []
+    assert call_as_user(1001, private_snapshot_list, lambda: os.listdir("first")) == "EACCES"
+
+
 @contextlib.contextmanager
 def query_acl_concurrently(path):
     """Yield a function that checks the read access of uid 1001, without a lookup of path."""

@@ -1,0 +1,18 @@
+// The kernel's check of search permission, for directories that are not on the caller's path.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <span>
+
+#include "client/file_types.h"
+
+namespace quorumfs {
+
+bool is_searchable_by_all(const FileAttributes& directory);
+
+// Only uid 0 overrides the permissions. If /proc does not show the supplementary groups of
+// `caller`, as for nfsd, each directory must be searchable with any such groups.
+bool may_search_directories(const fuse_ctx& caller, std::span<const FileAttributes> directories);
+
+}  // namespace quorumfs
