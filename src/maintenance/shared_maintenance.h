@@ -1,5 +1,6 @@
 #pragma once
 
+#include "maintenance/connection_pacer.h"
 #include "maintenance/reclamation/watermark_cache.h"
 #include "maintenance/reference_collector.h"
 
@@ -12,10 +13,13 @@ struct SharedMaintenance {
   static constexpr double kStorageRequestsPerSecond = 2000;
 
   SharedMaintenance(Runtime& runtime, GroupClient& group_client, const ClusterView& view)
-      : references(runtime, group_client, view), watermarks(group_client, view) {}
+      : references(runtime, group_client, view),
+        watermarks(group_client, view),
+        connection_pacer(group_client.get_rpc_client()) {}
 
   ReferenceCollector references;
   WatermarkCache watermarks;
+  ConnectionPacer connection_pacer;
   // For probes and listings of fragments.
   RequestBudget storage_budget{kStorageRequestsPerSecond};
 };

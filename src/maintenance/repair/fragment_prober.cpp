@@ -20,15 +20,18 @@ proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index) {
 }
 
 FragmentProber::FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view,
-                               RequestBudget* budget)
+                               RequestBudget* budget, ConnectionPacer* pacer)
     : rpc_client_(rpc_client),
       cluster_view_(cluster_view),
       budget_(budget),
+      pacer_(pacer),
       batcher_(rpc_client.get_runtime(), kMaxBatchLength, kBatchDelay,
                std::bind_front(&FragmentProber::fetch_ranges, this)) {}
 
 Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout,
                                                     bool is_index_only) {
+  // All nodes are asked at the same time, or those asked first would seem to lack the later writes.
+  if (pacer_ != nullptr) co_await pacer_->admit_peers(list_up_peers(layout));
   const Deadline short_deadline = rpc_client_.get_runtime().get_time() + kSlowLatency;
   std::vector<FragmentState> fragments;
   std::vector<decltype(batcher_)::Future> futures;
@@ -54,6 +57,16 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout,
 Task<SegmentSnapshot> FragmentProber::probe_record(const proto::SegmentRecord& record) {
   return probe_segment(record.layout(),
                        record.is_sealed() && record.layout().locations_size() == kShardCount);
+}
+
+std::vector<Peer> FragmentProber::list_up_peers(const proto::SegmentLayout& layout) const {
+  std::vector<Peer> peers;
+  for (const proto::FragmentLocation& location : layout.locations()) {
+    const proto::NodeRecord* node = cluster_view_.find_node(location.node_id());
+    if (node != nullptr && node->state() == proto::NODE_STATE_UP)
+      peers.push_back({node->address(), node->node_id()});
+  }
+  return peers;
 }
 
 void FragmentProber::report_slow_node(NodeId node_id) {

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_view.h"
 #include "common/circuit_breaker.h"
+#include "maintenance/connection_pacer.h"
 #include "maintenance/repair/segment_snapshot.h"
 #include "maintenance/request_batcher.h"
 #include "maintenance/request_budget.h"
@@ -33,8 +34,10 @@ class FragmentProber {
   };
   using Answers = std::vector<Answer>;
 
-  // Each request is charged to `budget`, unless that is null.
-  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view, RequestBudget* budget = nullptr);
+  // Each request is charged to `budget`, and probes of segments connect through `pacer`. Both may
+  // be null.
+  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view, RequestBudget* budget = nullptr,
+                 ConnectionPacer* pacer = nullptr);
 
   // Nodes that the cluster map does not call up are not asked. A node whose last request failed is
   // asked, but delays the result only briefly.
@@ -57,12 +60,14 @@ class FragmentProber {
     CircuitBreaker slowness_breaker{/*open_duration=*/30s};
   };
 
+  std::vector<Peer> list_up_peers(const proto::SegmentLayout& layout) const;
   Task<Result<Answers>> fetch_ranges_in_halves(Destination destination,
                                                std::vector<proto::FragmentId> fragments);
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
   RequestBudget* budget_;
+  ConnectionPacer* pacer_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
   RequestBatcher<Destination, proto::FragmentId, Answer> batcher_;
 };

@@ -108,7 +108,8 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
     : context_(context),
       epochs_(epochs),
       sweeper_(sweeper),
-      prober_(context.rpc_client, context.view, &context.shared.storage_budget),
+      prober_(context.rpc_client, context.view, &context.shared.storage_budget,
+              &context.shared.connection_pacer),
       retention_batcher_(context.runtime, kMaxRetentionBatchLength, kRetentionBatchDelay,
                          [&context](int, auto records) {
                            return query_backup_coverage(context, std::move(records));
