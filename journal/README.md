@@ -100,6 +100,7 @@ Measurements and prototypes, including those that failed.
 - [First runs of `bench cleanup` and `bench backfill`](experiments/cleanup-and-backfill-runs.md)
 - [The cost of a client](experiments/client-count.md)
 - [Measured costs of the components, up to 0.5.0](experiments/component-costs.md)
+- [pjdfstest, fsx and real programs on a mount of 0.6.0](experiments/conformance.md)
 - [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
 - [Processor time per write](experiments/cpu-per-write.md)
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
@@ -188,6 +189,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
 - [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
+- [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
 - [A former owner could change the mode, and some changes kept a setuid bit](bugs/former-owner-changes-mode.md)

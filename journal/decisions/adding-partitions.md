@@ -32,3 +32,21 @@ In that one run, no write failed except with `file_gone`, and the longest took 0
 ## Found on the way
 
 The replica mover identified groups by their index in the map. The controller's index changes with an addition, so a running step would have changed another group's record. It now uses ids.
+
+## The steps, and holders of old maps
+
+1. One map change adds the groups, and raises the epoch by 2.
+2. Each group is imported empty on one member, with a commit watermark of at least that epoch. Its other members become voters.
+3. Once each group has 5 voters, the map records them as *started*. Before that, every attempt starts a new lineage.
+4. Between two rounds, partition 0 logs the new count. It sends each new partition its snapshot ids and its `cut_id`.
+5. Once each group has those and 9 voters, the map makes them *allocatable*. Only then do they get inodes and segments.
+
+First marks of segments wait during step 2. Snapshots need the new partitions from step 4 on.
+
+| Holder of an old map | Rule |
+|---|---|
+| A segment's owner | A map has every partition that can refer to a segment of up to its epoch plus 1. For a later segment, reference queries fail and it does not count as closed |
+| Partition 0's leader | Rounds use the count that it has logged |
+| `volume usage`, `snapshot diff`, `mirror` | It asks partition 0 for that count first |
+| A leader that gets an inode id of an unknown partition | It asks partition 0 for that count before it refuses the id |
+| Any caller of an unknown partition | It fetches the map, and repeats the call until its deadline |

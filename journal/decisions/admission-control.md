@@ -105,3 +105,31 @@ The tables of 30 nodes in `docs/fleet.md` are of `41dccdd`, which had the weight
   All exist because a window cannot tell a queue from a fixed delay.
 - Of 2,016 simulation seeds, 800135 and 800141 failed in the fault injector, which expected a store on a wiped disk, and 801992 because no power loss
   met an uncommitted leased write. Both were errors of the tests.
+
+## The rules of the windows in 0.6.0
+
+| Rule | Reason |
+|---|---|
+| The target for shards is `congestion_latency_ms`, and down to half of it while writes are refused | Long queues make large batches. Short ones keep the slowest nodes within the deadline |
+| The target for commits is a third of it | A new leader must execute its predecessor's queue before the same deadlines |
+| The allowance is 128 KiB or three commits, and shrinks while the latency exceeds the target | A light client never waits, and busy clients converge to equal rates |
+| The limit counts 1.7 times until a latency exceeds the target | A step of the load within the capacity fails no write |
+| A short burst may exceed the limit | The limit follows the client's past rate |
+| A limit below one write becomes a pause between writes | There can be more clients than the cluster serves at once |
+| After timeouts, shards back off to one write at a time | Storage nodes and links also execute expired requests, unlike leaders |
+| If not all waiting writes can finish, recent ones go first | A write that would miss its deadline costs the cluster nothing |
+| While its partition is the bottleneck, a write waits before it stores shards | No shards are wasted |
+| Small writes pass the waiting ones, up to a quarter of the limit | A log append does not wait behind a frame |
+
+While a client's commits take over 200 ms on average, it compares no routes, and looks for a relay 1.5 s later.
+If five members then leave a query unanswered, it hedges no call with a timeout of up to 1 s for the next 10 s.
+A commit is never sent to a second replica while its leader is merely slow, so retries do not grow with the load.
+
+While a partition's quorum needs over 0.5 s per sync, its leader refuses the commits that would miss their deadlines, before it appends them.
+Hard mounts are exempt. All groups of a node share one journal, so followers report their slow syncs to their leaders.
+
+- Thousands of clients that each have less than one write in flight adapt slowly. In a queueing model, 3,000 of them at twice the capacity
+  first have no success for 3 to 12 s, and then use 98% of the capacity.
+- With 480 simulated clients at twice the capacity of the leaders, about half of that capacity is used, and a quarter in the first 18 s.
+- The queues of a link, a disk and a datagram socket are shared by all clients, so a sudden overload can also fail a light client's write.
+- A burst of new connections takes capacity from writes for several seconds.

@@ -61,3 +61,31 @@ client crashes, and one node killed for good at about 420 s:
 | Afterwards | 0.4 MB | 7 s |
 
 All 10,729 files verified. This is below peak load, and shorter than the 20 minutes of the full scenario.
+
+## Rules for backups, urgency and waits in 0.6.0
+
+The cluster does not know the references of a backup. In a retained segment, a range counts as the backup's in any of these cases:
+
+- It is sealed, or was found on ten shards.
+- It would have 12 shards with the nodes that are silent or lack a disk.
+
+While such a range is unavailable, no location is retired.
+
+| Cause | Urgency rises from 0 to 1 |
+|---|---|
+| Fewest shards of the segment | From 12 to 10 |
+| Time for which backfill has been payable | From 2 to 4 min, the second half of `admission_debt_age_ms` |
+| Age of backfill's debt | From 4 to 8 min |
+
+Debt is *payable* while it has ten sources and a target that works. Once debt has been payable for
+4 min, writers are delayed by up to 200 ms per write; at 6 min they get `overloaded`. This applies
+only to writers that gave up late shards of the partition's segments. Automatic compaction pauses at 45 s.
+
+Each leader waits for its segments that are unsealed, damaged or being repaired, and for those on a node that is silent or whose index differs.
+- The command starts again if a node fails or restarts.
+- It does not return while data of a file or a retained backup is unavailable. `fsck` names the files.
+- Only `fsck` finds a referenced segment that has no record.
+- It shortens `relocation_delay_ms` to 5 s, so it starts the replacement of the fragments and voters of a node that is down.
+  Repairs that have not begun are dropped when the node returns.
+
+A segment has at most 64 locations. A partition serves 16 waits at once.

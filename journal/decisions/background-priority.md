@@ -71,3 +71,13 @@ None of the others was built. The scrub never ran on these machines; its quarter
 Each of these failed a simulation test: a copy succeeds at 12 shards; the copying node keeps a closed segment; a failing one is never replaced; a paced rebuild counts as failed; the pacer sees no
 client writes. The new tests also found two real faults. Merging cleared the hint of a file whose extents it could not read. And the first pacer refused a rebuild after half of its
 timeout even if it did not have to wait.
+
+## The pacer of 0.6.0
+
+One pacer per node (`storage/background_pacer.h`) limits the backfill, repair, rebalancing, compaction and scrub that the node starts.
+Its input is the mean number of client writes in progress per disk. From one such write, the node is *busy*.
+
+- Each disk gets 64 MiB/s divided by that number, and at least 8 MiB/s. The configured rates also apply.
+- Backfill, repair and compaction have equal shares. The scrub has a quarter of a share, so a pass takes up to 10 times as long on a saturated node.
+- While requests queue, the whole node gets 1 MiB/s, so that a saturated leader keeps committing. That lasts at most 30 s in 2 minutes.
+- An urgency from 0 to 1 multiplies the rate by 1 / (1 - urgency). It is 1 for `gc run`, and for compaction while space is low.

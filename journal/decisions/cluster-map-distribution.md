@@ -33,3 +33,17 @@ Stopping a node took 1.5 to 2.1 s even with the second signal that skips the han
 metrics endpoint was prometheus-cpp's `Exposer`, whose destructor waits for its server thread's poll to
 time out. It ran on the event loop while the node's sockets were still open, so a graceful stop looked
 like a pause to the clients. The endpoint is now Boost.Beast on a thread that stops at once.
+
+## Clones, foreign seeds and the bootstrap
+
+If the heartbeat of a node that is up has a new incarnation, the leader calls the node's address in the map.
+If another process answers there, the sender is a clone, and stops its roles.
+
+A client whose node hangs has an old map for up to 18 s.
+A seed may have the disk of an earlier cluster. So a process takes its first map only from a node that the controller has recently accepted,
+or from a cluster that has most of the seeds. After 1 s without either, `status` and the administrative commands take the cluster with the most answers.
+
+`cluster bootstrap` collects the nodes' ids, builds version 1, founds the partitions on all their
+members, and only then the controller. The controller's first change therefore proves that the
+bootstrap is complete, and nodes found no group once they know version 2. Every later replica starts
+empty and catches up before it votes. A repeated bootstrap reuses version 1, and skips up to two nodes that have lost their directories since.

@@ -83,3 +83,16 @@ Only fewer connections make a client's start much cheaper.
 | It overrides the keepalive count | True: one lost probe closed the connection | Kept. It costs one reconnection. 9,000 idle connections cause at most 300 probes a second (calculated) |
 | No key update | True by the source | Each sender updates its key after 2^23 records |
 | A stale OpenSSL error closes a connection | True, after a partial record | The queue is cleared before reads |
+
+## Cost in 0.6.0
+
+`build/release/connection_benchmark` opens 3,000 connections over loopback. These are three runs each on six
+cores of a heavily loaded AMD EPYC virtual machine.
+
+| | Within 1 s | At once (`--arrival-period-ms 0`) |
+|---|---|---|
+| Client's processor time per connection | 237 to 347 us | 252 to 288 us |
+| Server's | 242 to 363 us | 254 to 283 us |
+| Of that, on the server's event loop | 20 to 25 us | 17 to 19 us |
+| Most processor time of that loop between two 1 ms timers | 0.5 to 0.7 ms | 1.2 to 2.5 ms |
+| Server's peak memory per connection, without the kernel's | 14 to 24 KiB | 48 to 50 KiB |

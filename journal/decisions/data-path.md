@@ -46,3 +46,17 @@ their ranges first would cost every read a round; instead a failed batch is spli
 
 A hedged read first asked for 11 sources. With three slow nodes, a test of a partial read waited the full delay,
 because two of the 11 were slow as well. A hedge now asks every healthy node; tokens bound the cost.
+
+## Placement and node states in 0.6.0
+
+- Draining and down nodes are used only when there are no others.
+- In a cluster of up to 28 nodes, a node with a fourteenth of the free space ranks first. Free space could otherwise end up on too few nodes for a stripe.
+- A write has nothing to compare if eight or more of its nodes are silent. It fails, and their requests' timeouts replace the segment.
+
+Switches for slowness are rate-limited, unless three members are *stalled*: slow, with a shard that was overdue for 350 ms.
+
+| Term | Meaning |
+|---|---|
+| Overdue shard | It is later than its stripe's median latency plus a tolerance of at most 350 ms |
+| Slow node | Its shards keep being overdue. New segments avoid it for up to 2 minutes |
+| Unreachable node | It gave an error, or was silent until a write's deadline. Only a successful probe ends this state |

@@ -52,3 +52,15 @@ Simulations found these, the last three with the storage processors overloaded a
 | One queue for all senders, with a modelled system call per datagram | 981 writes/s at twice the capacity, where 1,755 are required. A connection's requests are read together and share a response; these did not | A queue per sender, and `recvmmsg` in the model: 1,457 |
 | Each request chose its transport by size | A client had two queues and got two responses per turn | Requests stay on a connection until it is idle, which passes |
 | They stayed only while an oversized request was pending | 10 of 24 overload runs failed, against 1 with TCP alone and 1 with the rule above | Dropped |
+
+## Timeouts and queues in 0.6.0
+
+| Condition | Effect |
+|---|---|
+| No response within the timeout | The datagram is sent once more. The timeout is 200 ms above the node's recent latencies, at most 1 s, and restarts with each response to an earlier request |
+| A second timeout, or an ICMP error | The request is repeated on the connection, and the first response counts. Datagrams to that node are suspended |
+| That datagram is answered late, or a probe is answered | Datagrams resume. Probes have the length of the lost datagram. The first follows after about 1 s, and the interval doubles up to 1 min |
+
+Each sender's requests wait in a queue of their own, which takes turns with the connections.
+Responses to one sender that are ready together share a datagram. Requests are dropped beyond 64 MiB in these queues, and when the socket's
+buffer is full. The node asks for a buffer of 4 MiB, which `net.core.rmem_max` must allow; the package sets that.

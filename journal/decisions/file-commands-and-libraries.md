@@ -59,3 +59,25 @@ limit. Cells are the range of three runs, in seconds, for 96 MiB unless marked.
 
 At 5 Mbit/s the first chunk alone occupies the link for 9.4 s. At 10 Mbit/s the link needs only 56 s; the cause of the
 difference was not examined.
+
+## Rare cases in 0.6.0
+
+`rm -r` and `buffering -r` leave a directory once another client has moved it out of the tree, but requests that were already sent still apply.
+Unlike their namesakes, `rm -f` fails for a path below a file, `rm -r SYMLINK/` removes nothing, and `ls` shows a symlink that cannot be resolved.
+
+- As with `cp`, a destination directory receives the source under its own name, and `DIRECTORY/.` copies the contents.
+- A destination that is the source on a mount, or inside it, is refused.
+- `put` replaces an existing file by a rename, so a failure leaves the old file or, after `outcome_unknown`, possibly the complete copy.
+- `get` writes `.quorumfs-get-*` and renames it. It thus needs write permission on the directory, and other hard links keep the old contents.
+- A client closes its least recently used connections while the clients of its process use over half of the soft limit of descriptors.
+- If a thread of the library cannot allocate memory, every existing `FileSystem` stops, and keeps its memory and descriptors. Calls in progress fail with
+  `outcome_unknown`, and later ones with `unavailable`. Create a new one. After `std::bad_alloc` or `MemoryError`, a call's outcome is unknown too.
+  A new thread or connection needs 4 MiB of free memory.
+
+| Case | Result |
+|---|---|
+| `get -r` by another user than root | That user owns the copies. Files whose owner cannot be kept lose their setuid and setgid bits |
+| An ACL that the destination cannot store | Reported as an error |
+| Attributes other than ACLs, `user.*`, `trusted.*` and `security.NTACL` | Skipped, with one warning for each name |
+| FIFOs, sockets and device nodes | Reported as errors. The rest is copied |
+| The source is `/` or `DIRECTORY/.`, and the destination exists | Only the entries are copied, and the destination keeps its own metadata |

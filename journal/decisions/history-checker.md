@@ -515,3 +515,48 @@ is undecidable. The docs described it as several seconds with 3 or more failed n
 | AddressSanitizer | `41dccdd` | 1,077 of 1,211 tests ran and passed, with all 562 outside the simulations |
 | ThreadSanitizer | `41dccdd` | 988 tests ran without a report, with those 562. `ScanOverDeletedKeysDoesNotWaitForAStalledWrite` failed [as before](#after-deferred-requests) |
 | The 29 scenarios without overload, on an idle host | `2ab8cf4` | No violation in 1,080,427 calls |
+
+## The workload and scenarios of 0.6.0
+
+| Path | Calls |
+|---|---|
+| Shared files | Overlapping writes, appends, truncations, reads, `stat` and listings. 40% are deleted or replaced while in use |
+| A log per client | Appends, which continue while other calls are blocked |
+| A stream per client | Appends of up to 7 MB, which bypass the storage journal and cause compaction |
+| `locked`, `locked_log` | Changes under `fcntl` locks and under `flock` |
+| `jobs/` | All mounts try to claim one file by the same rename |
+| `published` | All clients rename new files over it, and read it |
+| `*.idle` | All clients keep reading a file, and one changes it every 1.5 s |
+| `swapped/` | One client swaps the directory, and all read a file two levels below it |
+
+Every write has unique contents, and every byte that is read is compared. An *audit* reads files with
+a new client, so no cache can hide a loss. A *serial reader* opens and reads the shared paths one call after
+another. With `-o writeback`, each write includes an `fsync`.
+Mounts use every way to read and write except mappings, which are not atomic.
+
+Node faults include at least one leader, except in `wipe_2`.
+
+| `--scenarios` | Fault |
+|---|---|
+| `kill_2`, `kill_4`, `kill_all`, `pause_2`, `pause_4`, `pause_half` | SIGKILL or SIGSTOP for 2.5 to 6 s |
+| `pause_leaders` | SIGSTOP of up to 4 leaders for 0.2 to 0.8 s, 5 times |
+| `rolling_restart` | SIGTERM and restart of 3 leaders, one at a time |
+| `rolling_upgrade` | Starts at feature version 1. Upgrades the nodes two at a time with SIGKILL, downgrades two, upgrades the clients, and finalizes while two nodes are down |
+| `slow_disk`, `slow_network` | 0.1 to 2 s of delay on 1 to 4 nodes |
+| `wipe_2` | Writes with 12 nodes running, then 11; then 2 of those lose their disks; audit |
+| `wipe_4` | 4 nodes lose their disks right after `backfill wait`; audit |
+| `rollback`, `corrupt` | 2 nodes get an old copy of their disk, or flipped bits in fragments and the storage journal; audit |
+| `mount_takeover`, `mount_takeover_2` | New processes take over the mounts, in the second while two leaders are killed or paused. No call may fail for it |
+| `client_pause`, `client_kill` | With every round trip slowed, so that calls are between their shards and their commit. The pause spans a `gc run` |
+| `writers_wipe_2`, `writers_rollback` | Writers are killed, paused or cut off from the leaders, and 2 nodes lose their disks or get old ones; audit |
+| `kill_everything` | SIGKILL of all nodes and clients; audit |
+| `absent_disks` | After a backup and SIGKILL of everything, half of the nodes run for 10 s with one disk. Then 5 drains, an audit without 4 nodes once `status` reports 14 shards, and a restore of a deleted file. Needs `--disks` above 1 |
+| `add_partitions` | Two additions of partitions. No write may fail in the first, and two nodes get SIGKILL in the second |
+| `rack_maintenance` | `admin maintenance start`, and SIGKILL of the rack's two nodes |
+| `gc`, `backup`, `drain` | `gc run`, `admin backup` or `admin drain`. No write may fail |
+| `clock_jump` | Wall clocks of nodes and mounts move forward by up to 15 minutes, and back. Needs `libfaketime` |
+| `overload`, `overload_kill_2`, `overload_pause_2` | 512 new clients, alone or with 2 nodes that fail 2.5 to 6 s later. Need 16 cores |
+| `overload_few_clients` | 32 clients that offer 60,000 writes/s. Needs 16 cores |
+| `partition`, `one_way_partition`, `client_partition`, `packet_loss` | Dropped packets. Need `--network-faults` |
+| `isolate_leaders` | As `pause_leaders`, but they are cut off from the other nodes and clients still reach them. Needs `--network-faults` |
+| `stale_leaders` | The leaders are also paused, with the serial readers, and both resume before the partition ends. Needs `--network-faults` |

@@ -45,3 +45,33 @@ Metadata requests by the nodes' `rpc_requests_total`, on a local cluster of 18 n
 - The first version recreated the file in the SETATTR, if the thread had just looked it up. An independent test called `stat` and then opened a bind mount of the file: the open failed, and the file was empty. The recreation now waits for the repetition's lookup, which also removed the test of the path's text.
 - The same test found four more faults. A recreation gave the old node a link count of 0, for which the kernel refuses `link`. A repeated open could meet the next freeze, so its lookup now registers the mount. A closed `O_TMPFILE` was charged until its deletion. A file kept the exemption from P3 after it had left its tree.
 - A library's release that was repeated after an outage could arrive after the next open's first write, and freeze that part. The open now waits for it.
+
+## Caches and repeated opens in 0.6.0
+
+| Cache | Filled by | Lifetime | Limit |
+|---|---|---|---|
+| Published directories | The first lookup lists up to 1,024 entries with their attributes. Above 4,096 entries, it lists 64 from its name on. Each further partition costs one request | 10 minutes | 64 MiB |
+| Extents of final files | The first read. In a published directory, it also maps the next 8, then 32, 128 and 512 files | 1 minute, or until a read fails | 32 MiB |
+
+These requests go to any replica. They pass a read barrier, so an isolated replica cannot prolong the life of a deleted tree.
+
+The kernel repeats an open once after `ESTALE`, with new lookups. The mount uses that twice:
+
+| Open | Problem | Repetition |
+|---|---|---|
+| `O_TRUNC` | It arrives as a SETATTR on the old node, whose readers need its pages | The lookup recreates the file and registers the mount, so no other client freezes the new generation first |
+| `O_RDWR` | `mmap` sends no request, so a store would change the pages of all readers | The lookup returns a node of its own |
+
+The mount reads the caller's system call to tell them apart. It cannot read an open by io_uring, which counts as one without `O_TRUNC`.
+A repetition through `/proc/self/fd` or a bind mount has no lookup. It meets the old node again, and gets `EPERM`.
+
+| Call on a frozen file | Result |
+|---|---|
+| `read`, `mmap`, `sendfile` | Served from the page cache, which outlasts the `close` |
+| `open`, `stat` | One metadata request |
+| `write`, `fallocate`, `ftruncate`, `truncate` to another size than 0 | `EPERM` |
+| A store to a shared mapping | No other open sees it, and `msync` fails |
+| `open` with `O_TRUNC`, `truncate` to 0 | Starts an empty generation, for all hard links. Open descriptors keep the old contents |
+| `O_TRUNC` or `O_RDWR` through `/proc/self/fd`, or through a bind mount of the file | `EPERM` |
+| `O_RDWR` with `O_TRUNC`, through io_uring | `EPERM` |
+| `rename`, `link`, `unlink`, `chmod`, `chown`, `utimensat`, `setxattr` | As usual |

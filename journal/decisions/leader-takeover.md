@@ -75,3 +75,72 @@ All figures are for four seeds of the benchmark, or for six of the load simulati
 - For 2 s after a rise of the load, and on disks that need 10 ms per sync, a delay below 46 ms is tolerated.
 - A leader that is slow for only a few clients stays.
 - After a hand-over, a rename or `chmod` of a leased directory still waits for one lease. Writes and creations inside it do not.
+
+## The thresholds of 0.6.0
+
+| Event | Reaction |
+|---|---|
+| A candidate lacks votes for 300 ms | It repeats its requests in the same term |
+| Its disk lags 50 ms behind the commits twice in a row. Above a round trip of 5 ms, that limit grows in proportion, up to 400 ms | It transfers leadership |
+| One read of its store takes 300 ms | It transfers leadership, and refuses requests until the read ends |
+| Its write buffer stays full for 300 ms, as on a full file system | It transfers leadership |
+| A node's requests have queued for 50 ms, and some groups together get at most a quarter of the turns | It transfers those groups. It first waits 2 s if their load is new, or if it had another backlog in the last 10 s |
+| Its route to its clients is slow | It transfers all |
+| For 3 s, its round trip exceeds by 2 ms twice the median of the groups that it follows. Only groups with at least half its load count, and it needs two | It transfers all, and is demoted for 30 s |
+| Of the three peers that it asks each second to connect to it, two fail, and nobody else connects | It transfers all, and stays demoted |
+
+| State of a group | Effect |
+|---|---|
+| Its leader is saturated | A takeover needs a delay of 46 ms instead of 3, for twice as long |
+| Two followers are demoted or saturated | The same |
+| Its commit rate has risen by half in the last 2 s | The same |
+| Its round trip, with the sync, averaged over 10 ms before the leader became slow | The same |
+| Three followers are saturated, or five are demoted or saturated | No takeover, and no transfer for a slow disk, queue or route, or for balancing |
+| Its leader is saturated, and one follower is saturated or three are demoted | No takeover |
+| It is the controller, for which no write waits | A takeover needs a delay of 43 ms for 300 ms |
+
+The leader names two fast followers as its *successors*. It prefers *steady* ones, whose longest recent response time is at most twice the median voter's plus 3 ms.
+All voters monitor it, but the successors act first.
+
+| Step | Rule |
+|---|---|
+| Observe | Each append echoes the follower's clock, which gives the round trip. An append is *timely* within two round trips of the other voters plus 3 ms. While timely appends arrive, monitoring sends no message |
+| Ping | A successor pings the leader after 10 ms without a timely append, and then every 10 ms. It waits 60 ms if the group had no proposal in the last 200 ms. The other voters wait 110 ms. The 10 ms grow to a third of the limit below |
+| Compare | If a ping is unanswered after the peers' round trip plus 3 ms, the follower pings the other voters. The ping is *late* if a quorum answers before the leader |
+| Decide | A late ping adds 10 ms to a sum, and an answered one subtracts 5. The limit is the largest of 20 ms, three round trips, and 1.25 times the median voter's longest recent response time. That time halves every 4 s, but below 40 ms every 30 s. Each further rank adds 10 ms |
+| Request | The follower asks the voters to ignore the leader's appends for 20 ms plus four round trips, and to report their last entry. A voter that still gets timely appends refuses |
+| Elect | With a quorum, the follower campaigns without a pre-vote, or nominates a voter with a longer log |
+
+When the leader has been silent for twice the usual time of a commit, or of another call, the client probes it directly and through a follower at once. It repeats that after 20 such timeouts at the earliest. It omits it in a busy cluster.
+If the relayed response arrives 3 ms before the direct one, the client reports that to the leader.
+A node hands over once a sixth of the clients of the last 100 ms have reported, and at least three.
+It ignores reports while it is saturated, or its request rate has risen by half in the last 2 s.
+
+The load of a group is its leader's request rate, averaged over 16 s, plus 100 per second. A new leader continues from the commit rate that it saw as a follower. The load of a node is the sum over the groups that it leads.
+A node transfers the group that evens out two loads most. The target must be a fast and steady follower. Its new load must stay below the source's old one by a fifth of the source's request rate.
+
+## The whole matrix of 0.6.0
+
+These are results of `tools/measure_slow_nodes.py` with four seeds. Latencies are medians in ms, ratios are those of the worst seed, and elections are sums.
+
+| Fault | p99 | p99.9 | Ratios to the healthy run | Elections |
+|---|---|---|---|---|
+| `none` | 32.5 | 40.8 | 1.00, 1.00 | 0 |
+| `net:3:leader` | 35.8 | 43.3 | 1.12, 1.08 | 0 |
+| `net:40:leader` | 33.5 | 44.3 | 1.03, 1.19 | 7 |
+| `net:2000:leader` | 33.3 | 43.7 | 1.03, 1.10 | 5 |
+| `inbound:200:leader` | 33.5 | 45.2 | 1.03, 1.12 | 5 |
+| `client_net:40:leader` | 33.0 | 42.9 | 1.03, 1.13 | 6 |
+| `disk:500:leader` | 33.0 | 41.2 | 1.02, 1.04 | 8 |
+| `pause:2000:leader` | 33.0 | 44.0 | 1.02, 1.11 | 5 |
+| `starve:20:leader` | 33.6 | 44.2 | 1.05, 1.16 | 5 |
+| `cpu:0.2:leader` | 33.4 | 43.1 | 1.04, 1.07 | 7 |
+| `queue:20:leader` | 34.6 | 51.5 | 1.07, 1.33 | 6 |
+| `net:200:two` | 34.1 | 49.2 | 1.06, 1.33 | 9 |
+| `starve:20:two` | 35.7 | 50.4 | 1.16, 1.33 | 9 |
+| `net:200:storage` | 33.5 | 41.8 | 1.04, 1.22 | 1 |
+| `net:200:three` | 47.2 | 153.0 | 3.69, 3.98 | 1 |
+| `net:20:all` | 108.7 | 119.5 | 3.47, 4.81 | 1 |
+| `disk:20:all` | 79.6 | 89.0 | 2.50, 2.27 | 0 |
+| `net_jitter:5:all` | 62.4 | 80.8 | 2.10, 2.13 | 7 |
+| `pause_jitter:8:all` | 47.8 | 65.5 | 1.56, 2.09 | 4 |

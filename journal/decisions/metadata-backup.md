@@ -104,3 +104,60 @@ produced: `admin recover` could make a leaving member a voter again just before 
 The first backups of an idle cluster failed in all 8 attempts. The read barrier of a follower was
 confirmed but its waiter was not woken unless an entry arrived. Ordinary reads hid that, because they
 retry on another replica after 400 ms.
+
+## Rare cases in 0.6.0
+
+A restore stages each partition on one member. It then suspends all partitions through the map, so
+that no old partition exchanges messages with a restored one, switches them, waits until the members
+have copied the new state, and resumes. The controller removes no replica of a suspended partition, so
+a partition whose staged copy was lost is staged again before the switch. An error before the switch resumes the old state.
+The suspension belongs to the last command that requested it, and only that one can switch or resume.
+The map change that starts the switch lists the staged copies, so the controller's leader can finish it without the file.
+
+A page of an incremental backup has its changed records, and the positions of the others in one page of the base.
+The command sends the SHA-256 of each base page, and the replica omits a page that has it.
+
+That command also marks the segment table as stale. Before its leader starts any repair, it lists the partition's
+fragments on all storage nodes and adds the locations that the table lacks. It then checks every segment, which retires
+the outdated locations. Until every storage node has answered one such pass, each new leader repeats it, and the
+sweep of a node that returns adds locations in the same way.
+
+The retention is checked again once the partitions are suspended, when no segment can be deleted. Before
+the switch, the controller removes the record of every other backup that was not complete when the restored one started: such backups
+may refer to segments that the restored state lacks. Backups of format version 1 share one record, and are also checked by their map version, their wall time and, if the partitions answer, the existence of their segments.
+
+The records come from one replica, and must match the digest of a second one. The entries, inodes, extents, extended attributes and
+segments must also agree with the records that count or name them. Both restore commands repeat that check, also for a backup of an earlier release.
+If every replica or backup fails it, `--allow-incomplete` skips it. Run `fsck` after such a restore.
+
+Some backups also retain the segments that are created up to 15 minutes after them: one that is still running, one that was killed,
+and one of a release before 0.6.0.
+
+A backup is refused if its retention has ended, also during the command, or if an older or concurrent backup has been
+restored since it was taken. `--allow-expired` restores it anyway; `fsck` then lists the unreadable files. A backup of a release
+before 0.5.0 is also refused unless the storage nodes that answer hold ten fragments of each of its segments.
+
+If a replica moves or restarts while the backup is sent to it, operations also fail while that partition is sent again.
+If the command is interrupted, the controller's leader takes over after 30 s. Before the switch, it resumes the old state. Otherwise it finishes the restore.
+Its log says which. If a node has restarted before its switch, `status` keeps showing the suspension, and the command must be repeated. That is safe
+even if the first command still runs: the later one takes over, and the other fails. Every
+metadata node must be reachable or stopped. Fragments that have moved since the backup keep their present
+locations. Those on unavailable nodes or disks are found when these return, and a drain of their node waits for that. If a disk will not return,
+replace it or remove it from `directories`; the drain can end 5 minutes after the restart.
+
+It refuses to discard one that may still be running, unless you add `--discard-unresponsive`:
+
+| A member that does not answer within 10 s | Discarded by `--yes` |
+|---|---|
+| Is `up` | No |
+| Is `down`, and connections to it time out or its replica has stopped | Only if 5 others have a copy |
+| Is `down` and refuses connections, or is `dead` | Yes |
+
+If the refusal is pending and no command has been running for 30 s, the controller's leader continues the recovery.
+It discards no member that has been up since the command. It starts the corrections once every partition has a leader and 5 voters, and starts again after a failure or a change of leader.
+It writes the corrections to its node's log, with the prefix `namespace repair:`. The scan needs the memory of `fsck --jobs 4` on that node.
+
+During the refusal, `admin restore-path` and a `put` over an existing file fail before they copy anything.
+If the refusal starts during their copy, they wait up to 10 minutes for its end. After that, their error names the temporary entry to remove.
+
+A backup of a deleted file that has returned is refused until the next reclamation pass or `gc run`.

@@ -76,3 +76,15 @@ The flaw is as old as the leases.
 A client that has not used the directory for 2 s can therefore still see a mount's change before that mount's other threads do. No promise covers a
 call that has not returned, but the history checker is stricter than that and would report it. A review found two gaps in the first fix:
 a pending `rmdir` did not hide the directory's attributes, and the table forgot other clients after 1.05 s.
+
+## Log entries per mutation in 0.6.0
+
+| Mutation | Sequential log entries |
+|---|---|
+| Within one partition | 1 |
+| `mkdir`, or create of a spilled file | 3 |
+| Rename of a file to another partition, unlink of a spilled file, `rmdir` of a directory in another partition | 5 |
+| Rename of a file over one whose entry and inode are in another partition | 8 |
+
+`RemoveEntries` runs the removals of up to 64 files of one directory in one log entry. It skips each name that is remote, locked, leased or refused,
+and the client removes those singly. Each name counts against `bulk_removal_rate`. One removal keeps at most two batches in progress per partition.

@@ -24,3 +24,15 @@ outage held until it ended. A regression test with 8 queued callers now takes on
 A circuit breaker per partition for all operations would drain the queue too, but would also fail
 calls that arrive just before the cluster is back, in every directory. The thread that timed out is
 exempt for the same reason, although the kernel then repeats its lookup and doubles its wait.
+
+## What delays a fatal signal in 0.6.0
+
+- A process that waits in the kernel for the lock of a directory or file exits once the holder's call ends. In an outage that can take several timeouts.
+  To shorten such a queue, the calls in it fail with `EIO` for 100 ms after a timeout.
+- If the mount process is stopped, a request that it has already taken waits until it is resumed or killed.
+
+On a hard mount, a fatal signal ends a waiting call within about a second, except in these cases:
+
+- The call waits for pages of a mapping that are being written.
+- It waits for the kernel's lock of a file or directory, which another waiting call holds. Kill that caller too.
+- The process is already exiting. Its calls end with `ETIMEDOUT` after 10 s.

@@ -105,3 +105,80 @@ An open with `O_TRUNC` still gets the first `ESTALE`, because the repetition usu
 ## seekdir
 
 Offsets counted entries, and a seek to an earlier page listed the directory again, so 10 removals skipped 10 other entries. An open directory now keeps the entries that it has listed.
+
+## Rare cases of the kernel's caches in 0.6.0
+
+The kernel also stores the reply to a SETATTR or LINK without a check, whenever its caller next runs. A refresh therefore first waits for that caller.
+
+The hidden directory's name is longer than any entry's, and resolves only for that thread.
+The thread has no descriptor of `/dev/fuse`, so a kill of the mount process ends its call.
+
+### Reaching the mount
+
+The thread uses the first of these that exists. Without any, or after waiting 2 s for the lock of that directory, the GETATTR is answered without a refresh.
+
+1. The directory that the mount keeps while a file is open. An OPEN that finds none gives `ENOTCONN`.
+2. The mount's path.
+3. Any of its mount points in the namespace of the mount process, of a thread that waits for a request, or of an opener of the file.
+4. The working directory or an open directory of such a thread.
+
+### Attributes and link counts
+
+The kernel checks `fchmod`, `fchown` and `futimens` against its cached owner, without a request. If it may have admitted the caller as the owner, the mutation requires that owner,
+and the partition checks it. The partition also clears the set-id bits: on `chown`, and on a truncation, `fallocate` or copy by a caller other than root.
+
+Before one of several links is removed, a refresh stores the current count. Until a later call holds the inode's lock,
+the mount makes the kernel discard other replies. Those that the kernel always stores get one more link, and a timeout of 0.
+
+A refresh can need the root's lock. A call that may hold it gets `ESTALE`, so the kernel releases the lock and repeats the call.
+
+### Node ids
+
+When a lookup finds a known inode under another name, the mount reads the caller's system call from `/proc`.
+If that is a rename, or the caller is a worker of io_uring, the lookup gets a new node id.
+For a file, that id is an alias: an open of it gets `ESTALE`, and the kernel's repetition gets the file's own id.
+
+A second node of a directory would not share its locks, watches and working directories. So a directory gets a new id only in these cases:
+
+- It is the target of the rename.
+- It is the source, another client has moved it, and this rename moves it to another directory again.
+
+| Lookup under a new parent | Node id |
+|---|---|
+| The first | The old one, with a timeout of 0. The thread's next GETATTR of it confirms the move |
+| By a thread with an unconfirmed move in the last 10 s | A new one, so a directory can have several nodes |
+| For a rename's last component, by a worker of io_uring, or below the directory's own dentry | A new one |
+
+### Opens
+
+The kernel sends a lookup before each CREATE. With `O_EXCL` the partition checks the name again, so the mount can answer "absent" without a request. It does so if all of these hold:
+
+- The last exclusive creation in the directory was by the same user, and came after as many lookups.
+- The mode bits give that user write permission.
+- The caller's system call has `O_CREAT` and `O_EXCL`.
+- The caller's kernel stack has `fuse_atomic_open`, so the name is the last component. Reading the stack needs `CAP_SYS_ADMIN`.
+
+The kernel truncates with a SETATTR after the OPEN, and repeats the open once after `ESTALE`.
+If the second file is gone too, the truncation counts as made just before the replacement.
+That holds only for a node that this call has looked up. One that `attribute_timeout_ms` has cached may have been gone before the call.
+
+### What a caller can still notice
+
+When another mount renames or moves a directory, relative paths and `..` follow it, with these exceptions:
+
+- `getcwd` can give the old path or `ENOENT` until this machine uses the new path.
+- `..` stays old while this machine changes the old parent for 2 s without a pause.
+- If a `rename` is the first use of the new name here, the directory can get a second kernel inode. Earlier locks, `inotify` watches and `getcwd` keep the first.
+- If this mount's root is covered, or only a bind mount of a subdirectory remains, the moved directory's old descriptors give `ENOTCONN` until its new path is used.
+
+An io_uring entry is *unreadable* if its slot is reused before its completion, or the ring has `IORING_SETUP_NO_MMAP`.
+
+In these cases the kernel answers without the mount, or hides the difference from it:
+
+| Call | Behaviour | Remedy |
+|---|---|---|
+| `copy_file_range`, AIO and io_uring reads, `FIONREAD`, a new mapping, and on those kernels `sendfile` and `splice` | Use the kernel's size and pages. Those miss other clients' changes while the mount is silent for over 0.3 s, and in a few other cases. Dirty pages stay old until they are written | Lock the file first, or use `read` |
+| A read of io_uring with offset -1 and an unreadable entry or a registered file | Does not advance the file offset | Pass offsets |
+| A write of over 128 buffers with an unreadable entry, if its submission has to wait, or it lacks `O_DIRECT` up to Linux 6.12 | Is committed in parts, and can fail after some of them | Submit fewer buffers |
+| A read into a shared mapping: from another mount, with `O_DIRECT` from another file system, or by AIO or io_uring | Can be lost if the mapped file is meanwhile mapped again, locked, resized or written by another client | Read into private memory, and copy |
+| `sync` and `syncfs` | Wait for buffered writes only if the kernel offers `FUSE_HAS_SYNCFS`. That needs FUSE 7.47 and a mount by root | `fsync` |

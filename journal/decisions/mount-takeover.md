@@ -32,3 +32,22 @@ Ten files of mount tests, with the mapping fuzzer and those of AIO and io_uring,
 The command took 202 ms in the median and 934 ms at most, on a loaded host.
 
 The pause grows by 4 us per node. A remount would evict the unused ones first, but it also waits for the predecessor's page writes while it holds the superblock's lock. It was not built.
+
+## The drain of 0.6.0
+
+1. The mount stops buffering writes and passing leases to the kernel. It serves requests for another 100 ms, in which the kernel's leases end.
+2. It *defers* new requests: it reads and stores them. It commits the buffered writes.
+3. It is *quiescent* when no handler runs, every mutation has a known outcome, and none of its threads is in a call on the mount. A wait for a lock counts as deferred.
+
+A running handler can depend on a later request, so these are not deferred:
+
+| Request | While |
+|---|---|
+| Of the mount's own threads | Always |
+| A read or write of pages | An invalidation, a reply or an access to a caller's memory is in progress |
+| On a node | A refresh or barrier of that node is in progress |
+| A write of one thread | A handler gathers the parts of that thread's write |
+
+If the mount is not quiescent after 50 ms, it serves all requests for as long, and tries again with twice the limit, up to 800 ms.
+
+After SIGTERM, a mount that is bound elsewhere drains too. It unmounts, and forks a child that makes the offer, with a detached mount for the successor to attach.

@@ -59,3 +59,8 @@ Threads save no processor time. The goal of half the metadata CPU per write is m
 |---|---|
 | A Raft journal of 128 MiB instead of 32 | Followers at 2,000/s: 326 to 359 us against 296 to 350, in three runs each |
 | `memtable_insert_with_hint_prefix_extractor` for the sorted batches | About 15% less time per insertion, within the noise. With it, `ThreadedNodeTest` failed assertions in the skip list of RocksDB 7.8.3 in every run, and without it in none. The cause was not found |
+
+## Bulk reads in 0.6.0
+
+One node served bulk reads from tmpfs at 2.3 to 2.6 GB/s with 3.2 cores, on six vCPUs of a loaded AMD EPYC machine that it shared with the readers.
+`build/release/node_read_benchmark KEY_FILE ADDRESS 4` measures that on a test cluster.

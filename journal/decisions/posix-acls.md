@@ -44,3 +44,11 @@ It caches a reply only if its sentinel is still in the inode, and `FUSE_NOTIFY_I
 ## Tests
 
 With 20 seeds of 120 random operations by four users on two mounts, every errno, mode, ACL and result of `access` equalled that of ext4.
+
+## Keeping the kernel's copy current
+
+| Case | Rule |
+|---|---|
+| The mount's root, which has no lookup | The mount fetches the attributes first |
+| The mount sees a changed ACL | It invalidates the kernel's inode before its reply, because another thread may have cached the old ACL again |
+| The mode or owner of a directory or special file has changed too | The kernel would then discard the new mode. So replies have a timeout of 0 for 1 s instead |

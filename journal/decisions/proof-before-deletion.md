@@ -44,3 +44,20 @@ recreates the record. The tests erase the record directly; none runs `admin reco
 Progress restarted the retry timeout, and writers supply a merge with endless progress. The number of
 restarts is now limited, for all steps. Still unbounded: a new leader starts a running step again, so leaders
 that keep changing faster than a step takes prolong the command.
+
+## Further rules of 0.6.0
+
+Listings of each node find the fragments that outlive their segment, such as late shards.
+A fragment is deleted only if its location was retired, or if its segment id was allocated and all partitions confirm that the segment is closed and unreferenced.
+
+A recovery can also lose the record of a segment that files refer to. Before any other maintenance, the leader raises every partition's watermark to the rollback epoch,
+so that no client commits into such a segment. It then recreates the records from the nodes' fragment lists, which needs ten shard indexes of each.
+
+On a full cluster, merging stops, and compaction writes into the nodes' reserve. Without a reserve no segment could be emptied, so three rules protect it:
+
+- A partition has one group of segments in the reserve at a time.
+- The groups are small enough for those of all partitions to fit. This assumes the default reserve of 5%.
+- A node with an exhausted reserve is avoided. With fewer than 14 others, compaction fails with `no_space`.
+
+A step is repeated after transient errors until it has made no progress for 30 s. Progress restarts that timeout at most 9 times, and an election at most 10 times.
+If a step fails, the others still run, and the command exits with the first error.

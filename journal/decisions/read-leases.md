@@ -136,3 +136,15 @@ Each was switched on in a copy of the source. Seeds are those of `ReadLeaseFault
 
 The last four survived the first set of tests. The history checker ran with two of the bugs, for about 70 s each: it found the ignored recalls, and missed the leader that does not
 wait, whose notification nearly always arrives before the commit.
+
+## Grants and the reference clock in 0.6.0
+
+**Grant.** A lease comes with the leader's response to a lookup or an attribute request. If the set lacks the inode, the leader adds it with a log entry, which replaces the read barrier.
+There is no grant if that takes over 7 ms, if a transaction has locked the inode or entry, or for 1 s after a conflict.
+
+| Step | Rule |
+|---|---|
+| Renewal | The lease counts from a lower bound of the node's time before the request: the last sample, plus the local time since, less 0.1% |
+| Use | An operation needs a sample or a renewal that was requested after its start. The components of one path, and concurrent operations, share a sample. A mount also accepts one of the last 20 ms, and ends the kernel's timeout with that period |
+| Selection | Any node that is up, by the client's id. A node whose time equals the client's is on the same machine, so its host is avoided |
+| Failure | If a sample takes 5 ms longer than a renewal usually does, the operation asks the partition instead. The client selects another node, and renews its leases before it uses them again |

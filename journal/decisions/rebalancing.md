@@ -72,3 +72,15 @@ On an idle machine, with data in all partitions, the target was missed. These ru
 A lower rate did not suffice, and would make the rebalancing of large nodes take months. My guess was that a piece occupies an event loop
 that also leads a partition, which no quorum hides. Shorter pieces meet the target at the same rate. They cost four times as many syncs,
 whose effect on a real disk I have not measured. On the shared disk every copy delays all 24 nodes, which separate machines would not see.
+
+## The rules of 0.6.0
+
+| Rule | Detail |
+|---|---|
+| Source | At least half full, and not below the mean usage |
+| Target | Below the mean, and 10 percentage points below the source |
+| A node without space for repair | Is a source for every node with usable space |
+| Racks | The target's rack then has at most two fragments of the segment, or no more than the source's rack had |
+| No oscillation | Rebalancing never returns a fragment to a node that it has left |
+| Rate | Per partition, `compaction_bytes_per_second` for every 14 nodes, and about 20 fragments per second |
+| Repair first | No round starts while the partition has a repair that can proceed |

@@ -63,3 +63,31 @@ These runs used real node processes on 4 cores of a shared machine.
 | 3 of 21 nodes are dead at 83% | 0 of 960 writes failed during the outage and the return, in 1 run. The writable space fell from 39 to 22 MB |
 
 The cost at 1,000 nodes is only calculated: 0.3% of the capacity, and about 20 sorts of 1,000 integers per second on the controller.
+
+## How 0.6.0 sets the limits
+
+Each heartbeat carries the node's used bytes. It also carries the bytes that each partition led by that node must rebuild.
+Once per heartbeat interval, the controller derives three values, and stores them in the cluster map if they have changed.
+While the nodes fill evenly, they do not change.
+
+| Field of `SpaceLimits` | Meaning | Enforced by |
+|---|---|---|
+| `repair_reserve_permille` | The share of each node that clients leave free. Free space that stripes cannot use, such as that of a few new nodes, counts as reserve first | Each node, for each shard |
+| `max_node_bytes` | The total shard length of all stripes that fit. With 14 to 16 nodes, that is the size of the 14th largest, even while it is down. See also failed disks | Each node, for each shard |
+| `is_repair_deferred` | See below | The partitions' leaders |
+
+After a node dies or is removed, the reserve does not shrink until every partition has counted that node's fragments.
+
+The capacity falls only once the stripes no longer fit on the working disks. With 14 nodes, the first failed disk does that.
+If the nodes with failed disks fill first and fewer than 14 others remain, writes fail with `no_space` until rebalancing frees space on them.
+The size of a failed disk may be unreadable, so it counts as the mean size of the node's working disks.
+If it was larger, the difference reduces the writable space. If it was smaller, the difference reduces the reserve.
+
+A stripe includes a node that is down only if fewer than 14 others have space. That node's usage does not grow by the shards that it misses.
+So it replaces a full node only if its last reported space, plus 3% of its capacity, covers what clients can still write to the others.
+Otherwise writes fail with `no_space` until it returns.
+
+The limits follow the usage within a few seconds. Clients can exceed them by what rebalancing or repair moves in that time, and by the last shard on each node.
+If fewer than 14 nodes are below the limit while space remains, writes fail with `no_space` until the next update.
+After the loss of two nodes on a full cluster, 1% of each node remains as slack.
+If the only nodes with space already hold a fragment of a segment, rebalancing frees space on the others.

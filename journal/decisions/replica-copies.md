@@ -32,3 +32,18 @@ The partition has 2.4 GB of table files. One run each, on a 32-core machine with
 ## Left open
 
 A restart of the source or the receiver restarts the copy. The receiver's RocksDB delayed writes once, with 20 files in level 0.
+
+## Checks, resumption and lineages in 0.6.0
+
+A receiver that restarts within 30 s continues from its stored position, if the source still leads.
+
+The source reads each page in ascending and in descending key order. A difference counts as a disk error of the source.
+
+Every member keeps the entries that a catching-up member needs. Beyond `retained_log_bytes` per group, a node keeps up to an eighth of `memory_bytes` of them.
+
+Scans ignore range deletions, because RocksDB 7.8 drops read errors while it applies them. A deleted data id is never used again.
+
+Until a promotion is committed, every quorum includes a quorum of the previous voters. `proto/replication.proto` describes the requests.
+
+`import_group` and `recover_group` start a new *lineage* of a group, with one voter. The controller assigns it beforehand, as 2^34 + 2^16 times the map's version.
+Replicas ignore the messages of any lineage below the map's. An interrupted command therefore stops the old lineage, and a superseded one fails.

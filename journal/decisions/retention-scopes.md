@@ -39,3 +39,15 @@ so it reports the segment until a reclamation deletes the record. `LostScopeTest
 ## Limits
 
 The unit is the segment. The garbage in a segment that a file still uses is not attributed to a backup.
+
+## The records of 0.6.0
+
+| Record | Stored in | Written | Includes |
+|---|---|---|---|
+| `RetainedBackup` | The cluster map | Before the snapshots | The segments up to two epochs ahead that had not lost their references at the start |
+| `RetentionScope` | Each owner's segment table, key `t` + holder id | After all records are read, and by a restore | Up to 1,024 ranges of segment ids. An absent scope includes every segment |
+
+The retention is measured on a clock in the cluster map. It runs up to 4 minutes over, and longer if the controller loses its leader.
+
+A recovery, or the restore of a concurrent backup, can lose a scope and return the records of segments that it has freed. A backup without
+its scope therefore does not hold a segment once the nodes of ten shard indexes prove that they have nothing of it.

@@ -20,3 +20,14 @@ and it still replaces a dead voter if no other node can. The mark is in the clus
 Balancing counted groups, so a node could lead two busy partitions while another led two idle ones. A group now weighs its request rate plus 100 per second,
 which makes the old rule the case of an idle cluster. The rate averages 16 s, and a move must gain a fifth of it, because each hand-over delays the group's writes.
 In the simulation, two busy groups of one node were separated 5 to 10 s after their load began. Replicas are still placed by count.
+
+## The rules of 0.6.0
+
+| Step | Rule |
+|---|---|
+| Compare | A node is an outlier above four times the median plus 25 ms. If over a third of the nodes are, none counts |
+| Mark | The map marks a node as slow once it has been an outlier for `slow_timeout_ms` longer than not. `status` then names it |
+| Replace | Each group whose nine members are up promotes another node, and then removes the slow one |
+| Keep | The slow node stays if there is no other metadata node, or if the move would raise the group's largest number of members in one rack |
+| Avoid | It receives a replica only if a group lacks one and has no other target |
+| Clear | The mark ends after five times `slow_timeout_ms` of normal latency. Balancing then returns replicas |

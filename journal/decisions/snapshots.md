@@ -65,3 +65,27 @@ With the client's read-ahead, it read 133 and 150 MB/s, beside 115 and 164 MB/s.
 | A participant does not cut before it commits | 1 of 4 simulations |
 | A garbage range forgets its cut id | 6 unit tests |
 | A swap forgets the birth id | 6 unit tests |
+
+## Timeouts, rows and recovery in 0.6.0
+
+The timeout is twice the leader's longest check of the preceding round, and at least 100 ms. It leaves the mutation 600 ms.
+
+| Row | Preserved by | Note |
+|---|---|---|
+| Inode | `InodeUpdate::change_attributes`, `delete_inode` | Not after the loss of its last link |
+| Entry | `InodeUpdate::replace_entry` | With a lower stamp than its directory, it adds an `A` row for the directory's prefix |
+| Extent | `ExtentStore::remove_extent_part` | Its cut id is the inode's `birth_id`, which a garbage range stores too |
+| Extended attributes | `InodeUpdate::set_extended_attribute`, `delete_inode` | As one set per inode |
+
+A swap preserves nothing. It keeps each byte's `birth_id` and layer, and finds preserved extents through their `R` rows.
+The catalog keeps a deleted snapshot until 10 s after every partition has logged the deletion.
+
+A fence discards the prepared round. In partition 0, it also raises `cut_id` to the generation floor, so that no id is used twice.
+After a rollback, partition 0's leader compares the catalog with all partitions every 10 s. It marks each snapshot that either side lacks as damaged.
+
+In the simulator, quotas and a snapshot every 10 s make the p99 of writes 0.98, 1.02 and 1.04 times that without, for seeds 1 to 3:
+
+```sh
+slow_node_benchmark --seed 1 --snapshot-interval 10 --partitions 64 --metadata-nodes 64 --storage-nodes 236 \
+    --clients 300 --steal-percent 3 --rate 15000 --duration 12 net:500:percent
+```

@@ -45,3 +45,32 @@ numbering, and new records would be skipped.
   overlaps a drop, and a direct write during the removal of its file. Simulated disk latencies were too
   uniform to reorder operations. The test now varies the delay, each case has a directed test, and all eight fail.
 - The journal fuzzer found that a batch with a sequence number beyond 2^62 was skipped silently. It is now refused.
+
+## Intents, exhausted resources and absent disks in 0.6.0
+
+On a machine with fewer than 8 cores, a busy journal delays its next batch by up to 3 ms, so that one wakeup serves more shards.
+The complete blocks of a large shard go directly to its file. An *intent* record in the journal tells a restart which blocks to look for.
+It covers the next 32 MiB too, so a padded shard usually costs one write and one `fdatasync`.
+After blocks were dropped, an intent covers only its own shard, so that a restart cannot recover them.
+
+Writes, seals, `inspect`, `fsck` and a background pass check the lengths of files.
+A start and `backfill wait` check a sample: they stop after 1,024 intact files in a row, or after 0.5 s without damage.
+
+| Exhausted resource | Effect |
+|---|---|
+| File descriptors | Writes are refused until a checkpoint succeeds |
+| Space outside the reserves | Client writes give `no_space`. Backfill, compaction, reads and deletions continue |
+| The file system, by another program | All writes give `no_space` until a checkpoint succeeds, which needs 32 MiB. Replicas that wait for a minute are replaced |
+| The file system and `reserve`, at a start | The disk counts as failed |
+| Space for the replicas | `status` names the node. With three such voters, a partition refuses changes that add records |
+
+| Disk | Partial answers | For lease migration, the node counts as |
+|---|---|---|
+| Unusable since the start | For all fragments | Silent, and dead after `controller.dead_timeout_ms` |
+| Failed or hung later | For the fragments that it held | The same |
+| Replaced by an empty directory, or no longer configured | For all fragments, during one dead timeout from a start | Dead during that time |
+
+The `identity` file of each disk lists the node's disks. A node that finds no Raft replicas while a directory is unusable
+runs without its metadata role. If several disks have replicas, it uses the first, and renames the others to `replication.abandoned.*`.
+
+A disk that makes no progress for a minute during a start is not used until the next start.

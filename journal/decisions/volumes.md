@@ -51,3 +51,26 @@ One run with 100,000 files gave 48 and 100 bytes per append. A running compactio
 `admin verify-replicas` sometimes found one differing replica after `populate_namespace`. That tool wrote a header of version 1, and relied on the replay of
 `raise_format_version`. The differing replica had already stored applied index 3, so it stayed at version 1. The first check of this guess wrongly refuted it,
 because it looked for the header under a data id that only the tool assigns. The tool now writes the newest version.
+
+## Measured costs of 0.6.0
+
+On an AMD EPYC machine that ran other jobs. The cluster had 14 nodes and 20 partitions on 3 cores, and was filled by `populate_namespace`.
+
+| Measurement | Result |
+|---|---|
+| `volume usage /` with a million files, whole command | 41 to 53 ms |
+| Counting those files, from the end of `cluster up` | 3.2 s |
+| `volume create --existing`, 20,000 files | 3.6 to 4.9 s |
+| `rm -r`, 50,000 files, no writers | 2.2 to 2.7 s |
+| `partition_benchmark --files 1000 --log-extents 50000`, instructions of the state machine with `--volume` | 1.005 times |
+| `partition_benchmark --files 20000`, stored bytes per file with `--volume` | 1.011 times |
+
+`tree_removal_benchmark PARTITIONS DIRECTORIES 2` removes 50,000 files under 2,000 writers in the simulator. It charges no time for applying a command, so its p99 is a lower bound.
+
+| Partitions | Directories | Duration | p99 of other writers |
+|---|---|---|---|
+| 64 | 500 | 0.28 s | 1.04 to 1.20 times |
+| 16 | 500 | 2.7 s | 0.99 times |
+| 64 | 1 | 49 s | 0.98 times |
+
+`bulk_removal_rate` sets the last two durations.

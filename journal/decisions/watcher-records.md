@@ -65,3 +65,16 @@ At first, a leader that waits for the writer's own watch passed, because the wri
 On real mounts, `test_size_is_current_after_a_leader_failure[pause_nodes]` failed before the change and passes after it.
 
 The [remaining limits](../../docs/design/file-watches.md#limits) need a mount that is slow or cut off from the leader, a write near its deadline, or a partition that commits nothing during the open.
+
+## The records of 0.6.0
+
+| Record | Meaning | Purpose |
+|---|---|---|
+| A file names a mount | The mount may watch this file | Only changes of this file wait for it |
+| A mount is *unlisted* | It may watch any file | A burst of opens needs one log entry. At most 64 mounts are unlisted |
+| A file names all clients | It has had over 16 recent watchers | Further watches need no log entry |
+
+If a term ends before the acknowledgements, the writer repeats its request at the next leader, which notifies the watchers again.
+A partition that is read-only after a recovery can store no record, so each of its files counts as watched by all clients.
+
+An update that takes over 20 ms raises the kernel's size with `FUSE_NOTIFY_STORE`, which the kernel never ignores.

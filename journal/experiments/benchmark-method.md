@@ -42,3 +42,32 @@ In `bench cleanup` the 2,000 scratch writers add 1,000 writes/s to the baseline 
 the cleanup. That flatters the latency ratio unless `--rate` is much higher than that.
 
 The comparison in `docs/performance.md` is of `926c6ff` against `c82f929`, which is 0.3.0.
+
+## Further details of 0.6.0
+
+By default the process runs `--clients` independent clients, each with its own session, connections
+and segments, on `--threads` event loops. Their read caches share 1 GiB. With `--mount` it makes
+`O_DSYNC` system calls in any POSIX directory instead; several `--mount` options must show the same
+namespace.
+
+Another client reads `--read-fraction` of the caches and frames as soon as they are finished. It follows
+`--tail-fraction` of all files while they are written, with a read about every 0.5 s.
+
+`--slow-percent` delays the disk or the network of that share of the nodes by 100 ms to 2 s, and
+draws other nodes every 3 s. It needs the node key and nodes with `allow_fault_injection`, as in a
+local cluster. To add a dead node, kill one yourself during the run.
+A file that stays unreadable for 10 s is a failure. With `--retention`, files are verified just
+An append that arrives before its log exists, as with `--warmup 0` or after a client crash, waits for the
+creation. `write` includes that wait and the creation's errors; `write_call` has neither.
+`--steal-percent` adds pauses of 10 to 60 ms to all nodes. `--system-call-us` gives the requests and handshakes of metadata nodes a cost.
+`--snapshot-interval` adds quotas and periodic snapshots, and prints their durations and failed rounds.
+The operations `lookup` and `remove` read the `*.samples` files of `populate_namespace` from the standard input.
+
+ThreadSanitizer for the Python module, after the commands in docs/testing.md:
+
+```sh
+# The interpreter needs the sanitizer's runtime; its children have their own.
+LD_PRELOAD=$(clang-19 -print-file-name=libclang_rt.tsan-x86_64.so) /usr/bin/python3 -c \
+  'import os, sys, pytest; del os.environ["LD_PRELOAD"]; sys.exit(pytest.main())' \
+  tests/cluster/test_python_module.py -k 'not forked_child'
+```
