@@ -211,6 +211,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [One unreadable fragment file stopped its disk's other work](bugs/inaccessible-fragment-file.md)
 - [The scrub read the index from a cache](bugs/index-not-scrubbed.md)
 - [Inspecting a caller during its execve could deadlock the mount](bugs/inspection-during-execve.md)
+- [An interrupted backup left its file and its retention](bugs/interrupted-backup-leftovers.md)
 - [RWF_APPEND and offset -1 of io_uring overwrote acknowledged records](bugs/io-uring-appends-and-offsets.md)
 - [A vectored io_uring write tore, and a first read at offset -1 was repeated](bugs/io-uring-vectors-and-first-reads.md)
 - [The documented key replacement dropped the options of `cluster init`](bugs/key-replacement.md)

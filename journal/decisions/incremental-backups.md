@@ -27,3 +27,4 @@ A recovery can be interrupted between its announcement and the start of its line
 the lineage may have accepted writes on nodes that are now down. The controller therefore requires that each member either answers with an older lineage or has been down since before the announcement.
 
 An interrupted backup is not resumed. Its file is on the command's machine, and its snapshots expire after 30 s. It blocks nothing.
+The next backup [removes its file and its retention](../bugs/interrupted-backup-leftovers.md).

@@ -18,7 +18,8 @@ struct BackupOptions {
 
 // Writes the state that all partitions had at one instant to the new file `path`, and has the
 // cluster keep the data that it refers to. Mutations wait for up to half a second while the
-// snapshots are created. Returns the size of the file.
+// snapshots are created. Returns the size of the file. It first removes the files and the
+// retention of interrupted backups in the directory of `path`.
 Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                      BackupOptions options);
 

@@ -28,6 +28,7 @@ Result<void> sync_parent_directory(const std::string& path) {
 }  // namespace
 
 Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& path,
+                                                           uint64_t cluster_id, uint64_t backup_id,
                                                            bool is_incremental) {
   if (access(path.c_str(), F_OK) == 0) {
     return make_error(ErrorCode::kAlreadyExists, "{} exists; a backup never replaces a file", path);
@@ -37,14 +38,20 @@ Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& pa
   if (descriptor < 0) return make_system_error(errno, "create " + path);
   auto writer = std::make_unique<BackupWriter>();
   writer->path_ = path;
-  writer->temporary_path_ = temporary_path;
+  writer->partial_file_.path = temporary_path;
   writer->file_.reset(fdopen(descriptor, "w"));
+  QFS_ASSIGN_OR_RETURN(writer->partial_file_, register_partial_file(descriptor, temporary_path,
+                                                                    path, cluster_id, backup_id));
   const uint32_t version = is_incremental ? kIncrementalFormatVersion : kFullFormatVersion;
   QFS_RETURN_IF_ERROR(writer->write_bytes(encode_key(kMagic, version)));
   return writer;
 }
 
-BackupWriter::~BackupWriter() { unlink(temporary_path_.c_str()); }
+BackupWriter::~BackupWriter() {
+  file_.reset();
+  const char* path = partial_file_.path.c_str();
+  std::ignore = may_be_retained_ ? truncate(path, 0) : unlink(path);
+}
 
 Result<void> BackupWriter::write_bytes(std::string_view bytes) {
   if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size()) {
@@ -61,7 +68,7 @@ Result<void> BackupWriter::write_record(const google::protobuf::MessageLite& rec
 
 Result<uint64_t> BackupWriter::finish() {
   if (std::fflush(file_.get()) != 0 || fsync(fileno(file_.get())) != 0 ||
-      std::rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+      std::rename(partial_file_.path.c_str(), path_.c_str()) != 0) {
     return make_system_error(errno, "write " + path_);
   }
   QFS_RETURN_IF_ERROR(sync_parent_directory(path_));

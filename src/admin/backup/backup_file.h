@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/backup/partial_file.h"
 #include "common/result.h"
 #include "proto/backup.pb.h"
 
@@ -23,13 +24,17 @@ inline uint64_t get_backup_identity(const proto::BackupHeader& header) {
   return header.backup_id() != 0 ? header.backup_id() : header.creation_time_ns();
 }
 
-// Writes to a temporary file with mode 0600, which only finish() gives its name.
+// Writes to a partial file with mode 0600, which finish() renames.
 class BackupWriter {
  public:
   // Errors: kAlreadyExists; system errors.
-  static Result<std::unique_ptr<BackupWriter>> create(const std::string& path,
-                                                      bool is_incremental = false);
+  static Result<std::unique_ptr<BackupWriter>> create(const std::string& path, uint64_t cluster_id,
+                                                      uint64_t backup_id, bool is_incremental);
+  // Removes the partial file, or only truncates it if the cluster may still retain the backup.
   ~BackupWriter();
+
+  const PartialFile& get_partial_file() const { return partial_file_; }
+  void set_may_be_retained(bool may_be_retained) { may_be_retained_ = may_be_retained; }
 
   // The header comes first.
   Result<void> write_record(const google::protobuf::MessageLite& record);
@@ -41,7 +46,8 @@ class BackupWriter {
   Result<void> write_bytes(std::string_view bytes);
 
   std::string path_;
-  std::string temporary_path_;
+  PartialFile partial_file_;
+  bool may_be_retained_ = false;
   FilePointer file_{nullptr, std::fclose};
   uint64_t byte_count_ = 0;
 };

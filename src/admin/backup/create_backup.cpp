@@ -31,20 +31,31 @@ class BackupCreation {
 
   // Returns the size of the file.
   Task<Result<uint64_t>> run() {
-    const Result<uint64_t> result = co_await write_file(options_.retention_seconds);
+    QFS_CO_RETURN_IF_ERROR(co_await remove_abandoned_backups());
+    writer_.set_may_be_retained(true);
+    const auto retained = co_await retain_data(/*follows_snapshots=*/false);
+    if (has_error(retained, ErrorCode::kInvalidArgument)) writer_.set_may_be_retained(false);
+    QFS_CO_RETURN_IF_ERROR(retained);
+    const Result<uint64_t> result = co_await write_file(*retained);
     if (!result) {
-      // Otherwise both expire.
+      // Otherwise they expire.
       std::ignore = co_await run_step(&BackupCreation::release_snapshots);
-      if (has_retention_) std::ignore = co_await retain_data(0, /*follows_snapshots=*/false);
+      if (co_await release_data(backup_id_)) writer_.set_may_be_retained(false);
     }
     co_return result;
   }
 
  private:
-  Task<Result<uint64_t>> write_file(uint64_t retention_seconds) {
-    QFS_CO_ASSIGN_OR_RETURN(const proto::MapVersionResponse retained,
-                            co_await retain_data(retention_seconds, /*follows_snapshots=*/false));
-    has_retention_ = true;
+  Task<Result<void>> remove_abandoned_backups() {
+    for (const PartialFile& file : claim_abandoned_files(writer_.get_partial_file())) {
+      QFS_CO_RETURN_IF_ERROR(co_await release_data(file.backup_id));
+      if (std::remove(file.path.c_str()) == 0)
+        cluster_.report_progress("Removed the unfinished backup {}", file.path);
+    }
+    co_return {};
+  }
+
+  Task<Result<uint64_t>> write_file(const proto::MapVersionResponse& retained) {
     // The other partitions are empty.
     snapshots_.resize(get_allocatable_partition_count(*cluster_.view.get_map()));
     const uint64_t completed_repair_id =
@@ -60,13 +71,13 @@ class BackupCreation {
     header.set_cluster_id(cluster_.view.get_map()->cluster_id());
     header.set_partition_count(snapshots_.size());
     header.set_creation_time_ns(cluster_.runtime.get_wall_time_ns());
-    header.set_retention_seconds(retention_seconds);
+    header.set_retention_seconds(options_.retention_seconds);
     header.set_map_version(retained.map_version());
     header.set_backup_id(backup_id_);
     if (base_ != nullptr) base_->add_reference(header);
     QFS_CO_RETURN_IF_ERROR(writer_.write_record(header));
     // New epochs may have started meanwhile, and the retention must cover their segments.
-    QFS_CO_RETURN_IF_ERROR(co_await retain_data(retention_seconds, /*follows_snapshots=*/true));
+    QFS_CO_RETURN_IF_ERROR(co_await retain_data(/*follows_snapshots=*/true));
     QFS_CO_RETURN_IF_ERROR(check_no_later_repair(completed_repair_id));
     if (get_allocatable_partition_count(*cluster_.view.get_map()) != snapshots_.size()) {
       co_return make_error(ErrorCode::kConflict, "partitions were added during the pause");
@@ -90,14 +101,19 @@ class BackupCreation {
                       "`quorumfs admin recover` has not corrected the link counts");
   }
 
-  Task<Result<proto::MapVersionResponse>> retain_data(uint64_t retention_seconds,
-                                                      bool follows_snapshots) {
+  Task<Result<proto::MapVersionResponse>> retain_data(bool follows_snapshots) {
     proto::RetainDataRequest request;
     request.set_backup_id(backup_id_);
-    request.set_duration_seconds(retention_seconds);
+    request.set_duration_seconds(options_.retention_seconds);
     request.set_follows_snapshots(follows_snapshots);
     request.set_name(options_.name);
     request.set_creation_time_ns(cluster_.runtime.get_wall_time_ns());
+    return change_cluster_map(cluster_, kRetainData, request);
+  }
+
+  Task<Result<proto::MapVersionResponse>> release_data(uint64_t backup_id) {
+    proto::RetainDataRequest request;
+    request.set_backup_id(backup_id);
     return change_cluster_map(cluster_, kRetainData, request);
   }
 
@@ -226,22 +242,22 @@ class BackupCreation {
   std::vector<std::vector<ReplicaSnapshot>> snapshots_;
   BackupReferences references_;
   BackupCompleteness completeness_;
-  const uint64_t backup_id_ = cluster_.runtime.get_random() | 1;
-  bool has_retention_ = false;
+  const uint64_t backup_id_ = writer_.get_partial_file().backup_id;
 };
 
 }  // namespace
 
 Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                      BackupOptions options) {
+  const uint64_t cluster_id = cluster.view.get_map()->cluster_id();
   std::unique_ptr<BaseBackup> base;
   if (!options.base_path.empty()) {
-    QFS_CO_ASSIGN_OR_RETURN(
-        base, BaseBackup::open(options.base_path, path, cluster.view.get_map()->cluster_id()));
+    QFS_CO_ASSIGN_OR_RETURN(base, BaseBackup::open(options.base_path, path, cluster_id));
   }
   for (int attempt = 1;; ++attempt) {
     QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<BackupWriter> writer,
-                            BackupWriter::create(path, /*is_incremental=*/base != nullptr));
+                            BackupWriter::create(path, cluster_id, cluster.runtime.get_random() | 1,
+                                                 /*is_incremental=*/base != nullptr));
     const Result<uint64_t> result =
         co_await BackupCreation(cluster, *writer, base.get(), options).run();
     if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument))

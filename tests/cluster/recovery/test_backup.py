@@ -7,7 +7,9 @@ import resource
 import signal
 import subprocess
 
-from administration import run_in_threads, write_file
+import pytest
+
+from administration import read_file, run_in_threads, write_file
 from local_cluster import wait_until
 
 FAST_RECLAMATION_SETTINGS = {"controller.epoch_interval_ms": 2000,
@@ -75,3 +77,30 @@ def test_failed_backup_retains_nothing(start_cluster, tmp_path):
     assert result.returncode == 1 and "File too large" in result.stderr
     assert cluster.get_report("status")["backup_retention_seconds"] == 0
     assert not list(tmp_path.iterdir())
+
+
+def list_retained_names(cluster):
+    backups = cluster.get_report("status")["retention"]["backups"]
+    return sorted(backup["name"] for backup in backups)
+
+
+@pytest.mark.parametrize("next_name", ["killed", "next"])
+def test_backup_cleans_up_after_a_killed_command(start_cluster, tmp_path, next_name):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    contents = write_file(cluster, "/file", 1 << 20)
+    cluster.run_command("admin", "backup", tmp_path / "earlier")
+
+    def kill_at_first_write():
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (16, 16))
+
+    result = cluster.run_command("admin", "backup", tmp_path / "killed", check=False,
+                                 preexec_fn=kill_at_first_write)
+    assert result.returncode == -signal.SIGXFSZ
+    assert list_retained_names(cluster) == ["earlier", "killed"]
+
+    cluster.run_command("admin", "backup", next_name, cwd=tmp_path)
+    assert list_retained_names(cluster) == sorted(os.listdir(tmp_path)) == ["earlier", next_name]
+    cluster.run_command("rm", "/file")
+    cluster.run_command("admin", "restore", tmp_path / next_name, "--yes")
+    assert read_file(cluster, "/file") == contents

@@ -73,8 +73,7 @@ class SeparateGroupsFixture : public MaintenanceFixture {
   }
 
   std::vector<int> list_member_indexes(PartitionId partition_id) {
-    const auto member_ids =
-        get_view().get_map()->groups(static_cast<int>(partition_id)).member_ids();
+    const auto member_ids = get_view().find_group(partition_id)->member_ids();
     std::vector<int> indexes;
     for (int i = 0; i < options_.metadata_node_count; ++i) {
       if (std::ranges::count(member_ids, get_node_id(i)) > 0) indexes.push_back(i);
