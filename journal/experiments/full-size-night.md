@@ -17,6 +17,8 @@
    One host has no power loss, and its timings follow its other load. The 30-node cluster answers it.
 8. What are the release's p99, its cost per write and its highest rate on the 30-node cluster, against the floor, `77e9cc0` and `c39e41d`? Those goals are defined on that cluster,
    and its last figures precede most of the work on cost.
+9. Each new leader opened hundreds of connections on its commit loop, and new clients connected to the leaders during their first writes. With both changed, do the failures
+   of the start and the tail beside elections disappear at full size? Both grow with the numbers of nodes and partitions, and one host cannot carry 3,000 clients.
 
 ## The runs
 
