@@ -16,3 +16,21 @@ That exceeded the takeover timeout of 20 ms. The successor checked all segments 
 | Delay each node's request until it may connect | Not built. The answers for one open segment would be seconds apart, and the earlier ones would seem to lack writes |
 | Outbound handshakes on the listener's thread | Not built. They would delay those of the clients, which reach a new leader at the same moment |
 | Open 200 connections per second, and then start all waiting probes together | Chosen. With 600 nodes, the first checks of a new leader start up to 3 s later |
+
+## The start of clients
+
+A client connected to a metadata node at its first call to it. A first write passes up to five nodes in sequence: those of the path's directories, a member that names the leader, and the leader.
+The first two are the same for all clients, and a node completes [3,000 to 4,600 handshakes per second](connection-setup.md#handshakes). That fits the p99 of 1 s when 3,000 clients start, but was not traced at that size.
+
+Mounts and the library now connect to every partition's leader after their first cluster map, one at a time, from a random partition on. The pause between two is 10 ms, or the duration of the last one.
+A mount keeps these connections open. The library does not, because held connections are exempt from its socket limit. File commands make none.
+
+Three alternating runs had 40 nodes, 32 partitions and 400 clients at 3,000 writes/s, on nine cores of a heavily loaded host. The load started 3 s after the clients had connected. Both variants paced the probes.
+
+| | Without | With |
+|---|---|---|
+| p99 of the first second, ms | 2,244; 1,818; 1,867 | 557; 368; 335 |
+| p99 of the next second, ms | 1,654; 1,204; 1,114 | 127; 120; 142 |
+| Failed writes | 66; 3; 2 | 0; 0; 0 |
+
+The handshakes are earlier, not cheaper. A client that writes at once still waits for them.

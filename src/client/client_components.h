@@ -60,6 +60,7 @@ struct Client::Components {
   std::optional<FileSystemUsage> usage;
   TimePoint usage_expiry;
   VolumeStatusCache volume_statuses;
+  std::optional<LeaderConnector> leader_connector;
 };
 
 }  // namespace quorumfs
