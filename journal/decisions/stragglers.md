@@ -103,4 +103,4 @@ With 1% of 100 nodes delayed by 500 ms for 30 s, leaders included, the worst of 
 With 12 of 14 nodes up, a write to a hung disk succeeds only through a new segment on the same nodes, which is opened 600 ms after the stripe is due.
 The allowance for the peers' recent lag postponed that by up to 350 ms, so on a busy host the write missed its deadline. In the simulator, it failed at a lag of 200 ms and passed at 100 ms.
 The quorum's expiry now excludes the lag. Slow-node verdicts still include it.
-One run with real processes had 15 refused writes on one client. The simulation gave only one, so that run is not fully explained.
+One run with real processes had 15 refused writes on one client. The simulation gave only one. [The rate limit](../bugs/segment-on-hung-disk.md) was the probable cause of the others.

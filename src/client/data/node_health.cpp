@@ -238,6 +238,7 @@ Task<void> NodeHealthTable::probe_node(NodeHealth& node, Lane lane) {
     co_return record_failure(node, result.error());
   }
   node.last_response_times[static_cast<int>(lane)] = runtime.get_time();
+  if (result) node.successful_probe_start_time = start_time;
   if (needs_probe(node)) set_condition(node, NodeCondition::kHealthy);
 }
 

@@ -33,6 +33,8 @@ struct NodeHealth {
   // Per Lane.
   std::array<TimePoint, kLaneCount> last_response_times{};
   Duration last_shard_latency{0};
+  // When the latest probe that passed through one of the node's journals was sent.
+  TimePoint successful_probe_start_time;
   // The most by which a recent shard was later than its stripe's median, and when that was.
   Duration peak_lag{0};
   TimePoint peak_lag_time;

@@ -45,6 +45,8 @@ struct OpenSegment {
   bool has_overdue_quorum = false;
   // A quorum is long overdue, although most members have answered.
   bool has_expired_quorum = false;
+  // That quorum waits for a member that has answered a later probe, and so has a working disk.
+  bool has_hung_fragment = false;
   // The other stripes that wait for the same members are hedged too, even beyond the budget.
   bool has_hedged_stripe = false;
   // The members of each rack that has more than 2, if the cluster's racks would allow 2.

@@ -269,7 +269,8 @@ Task<void> SegmentPool::maintain_segment() {
 
 std::optional<SegmentNodes> SegmentPool::plan_replacement() {
   const TimePoint now = context_.runtime.get_time();
-  const bool needs_segment = segment_ == nullptr || is_rotation_due() || can_improve_rack_spread();
+  const bool needs_segment = segment_ == nullptr || is_rotation_due() ||
+                             segment_->has_hung_fragment || can_improve_rack_spread();
   bool needs_token = false;
   if (!needs_segment) {
     for (NodeHealth* node : segment_->members) node->last_use_time = now;

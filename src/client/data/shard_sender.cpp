@@ -32,6 +32,13 @@ uint32_t get_padding_length(uint64_t fragment_offset, uint32_t shard_length) {
   return is_padded ? length : 0;
 }
 
+bool waits_for_hung_fragment(const StripeTransfer& transfer) {
+  const ShardSet probed_members = transfer.segment->select_members([&](const NodeHealth& node) {
+    return node.successful_probe_start_time > transfer.start_time;
+  });
+  return (probed_members & transfer.get_pending_shards()).any();
+}
+
 }  // namespace
 
 ShardSender::ShardSender(DataPathContext& context, NodeHealthTable& health,
@@ -176,7 +183,10 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     if (++check_count <= OverdueSchedule::kToleratedCheckCount || !transfer.is_quorum_impaired())
       continue;
     segment.has_overdue_quorum = true;
-    segment.has_expired_quorum |= runtime.get_time() >= quorum_expiry_time;
+    if (runtime.get_time() >= quorum_expiry_time) {
+      segment.has_expired_quorum = true;
+      segment.has_hung_fragment |= waits_for_hung_fragment(transfer);
+    }
     health_.get_change_queue().notify_all();
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
   }

@@ -80,6 +80,37 @@ TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedWithoutASpareNode) {
   EXPECT_EQ(cluster.directory.open_count, 2);
 }
 
+TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted) {
+  FakeCluster cluster(kShardCount);
+  cluster.warm_up();
+  for (const int index : {0, 1}) cluster.nodes[index]->stop();
+  cluster.nodes[2]->disk_delay = 800ms;
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(is_ok(cluster.write_data("data")));
+  // The third write found no token for another segment.
+  ASSERT_EQ(cluster.directory.open_count, 3);
+  cluster.nodes[2]->disk_delay = 100us;
+  cluster.nodes[2]->hung_segment_ids = {get_value(cluster.write_data("data"))[0].segment_id()};
+
+  int error_count = 0;
+  for (int i = 0; i < 10; ++i) error_count += !cluster.write_data("data");
+  EXPECT_LE(error_count, 1);
+  EXPECT_EQ(cluster.directory.open_count, 4);
+}
+
+TEST(StalledNodeTest, NodeThatIsAlsoSlowForProbesCausesNoSegmentsBeyondTheRateLimit) {
+  FakeCluster cluster(kShardCount);
+  cluster.warm_up();
+  for (const int index : {0, 1}) cluster.nodes[index]->stop();
+  cluster.nodes[2]->disk_delay = 3s;
+  const TimePoint end_time = cluster.simulator.get_time() + 25s;
+  while (cluster.simulator.get_time() < end_time) {
+    EXPECT_FALSE(cluster.write_data("data"));
+    cluster.simulator.run_for(100ms);
+  }
+  // The first segment, a burst of two, and one per 10 s.
+  EXPECT_LE(cluster.directory.open_count, 5);
+}
+
 TEST(StalledNodeTest, RecentPeerLagDoesNotDelayTheReplacementOfASegmentOnAHungDisk) {
   for (const Duration peer_lag : {0ms, 100ms, 200ms, 400ms}) {
     SCOPED_TRACE(testing::Message() << "peer_lag is " << peer_lag / 1ms << " ms");
