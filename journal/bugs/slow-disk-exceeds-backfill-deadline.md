@@ -21,3 +21,23 @@ because the four jobs are counted whatever their size. A limit in bytes was not 
 Admission control looks at the age of debt, and reacts only after 4 minutes. It would have to limit the bytes of debt by each node's measured rate, which I did not attempt.
 
 **Tests.** `SlowTargetRebuildTest`, `BackfillTest.DiskThatIsTooSlowForProbesIsBackfilledWithoutASpareNode`.
+
+## A limit in bytes for small segments
+
+Once backfill is urgent by its age, a job counts with its length, between 128 KiB and 2 MiB, against 8 MiB per partition and target. That allows 49 small jobs, and still four large ones.
+Younger backfill and repair keep their counts, so the first two minutes after a failure have no more background requests than before.
+
+The concern was a disk that serves one operation at a time, on which more jobs could all time out. The table has the completed segments of 800 after 10 minutes, from one simulation each.
+
+| Disk | Before | After |
+|---|---|---|
+| Delay of 8 s | 296 | 800, at about 300 per minute |
+| Serial, 100 ms per operation | 800 | 800 |
+| Serial, 400 ms | 729 | 800 |
+| Serial, 700 ms | 281 | 800 |
+| Serial, 1 s | 128 | 619 |
+| Serial, 1.5 s | 1 | 1 |
+
+The incomplete runs on serial disks had stopped making progress, in both versions. That was not investigated. Large bursts are unchanged, and the change was not measured on real processes.
+
+**Test.** `ManySmallSegmentsAreBackfilledInTimeOntoASlowDisk`.

@@ -11,26 +11,42 @@ namespace quorumfs {
 namespace {
 constexpr int kBackfillWorkerCount = 4;
 constexpr int kRepairWorkerCount = 2;
+// Those counts apply to workers of the maximum weight.
+constexpr uint64_t kMaxWorkerWeight = 2 << 20;
+constexpr uint64_t kMinWorkerWeight = 128 << 10;
 constexpr Duration kBackfillStepTimeout = 20s;
 // Includes the wait for the target's rate limit, which all partitions share.
 constexpr Duration kRepairStepTimeout = 60s;
 constexpr Duration kMaxSnapshotAge = 10s;
 constexpr Duration kOverloadRetryDelay = 500ms;
 constexpr Duration kFullUrgencyDebtAge = 8min;
+
+double compute_age_urgency(const RebuildJob& job, const MaintenanceOptions& options,
+                           TimePoint now) {
+  if (job.is_repair) return 0;
+  // Rises from 0 to 1 in the second half of `limit`.
+  const auto scale_age = [&](TimePoint start_time, Duration limit) {
+    return 2 * to_seconds(now - start_time) / to_seconds(limit) - 1;
+  };
+  return std::max(
+      scale_age(std::max(job.debt_start_time, job.payable_time), options.admission_debt_age),
+      scale_age(job.debt_start_time, kFullUrgencyDebtAge));
+}
+
+// A job takes at least one latency of its target's disk, whatever its length. Late backfill is
+// therefore limited by its length, and not by the number of jobs.
+uint64_t compute_worker_weight(const RebuildJob& job, const MaintenanceOptions& options,
+                               TimePoint now) {
+  if (compute_age_urgency(job, options, now) <= 0) return kMaxWorkerWeight;
+  return std::clamp(job.ranges.get_total_length(), kMinWorkerWeight, kMaxWorkerWeight);
+}
 }  // namespace
 
 double compute_urgency(const RebuildJob& job, const MaintenanceOptions& options, TimePoint now) {
-  double urgency =
+  const double loss_urgency =
       static_cast<double>(kWriteQuorum - job.lowest_shard_count) / (kWriteQuorum - kDataShardCount);
-  // Rises from 0 to 1 in the second half of `limit`.
-  const auto include_age = [&](TimePoint start_time, Duration limit) {
-    urgency = std::max(urgency, 2 * to_seconds(now - start_time) / to_seconds(limit) - 1);
-  };
-  if (!job.is_repair) {
-    include_age(std::max(job.debt_start_time, job.payable_time), options.admission_debt_age);
-    include_age(job.debt_start_time, kFullUrgencyDebtAge);
-  }
-  return std::clamp(urgency, 0.0, kFullUrgency);
+  return std::clamp(std::max(loss_urgency, compute_age_urgency(job, options, now)), 0.0,
+                    kFullUrgency);
 }
 
 RebuildScheduler::RebuildScheduler(const LeaderContext& context, FragmentProber& prober,
@@ -57,12 +73,8 @@ void RebuildScheduler::submit_job(RebuildJob job) {
     if (is_running && existing->target.node_id() == job.target.node_id()) return;
     cancel_job(job.segment_id, shard_index);
   }
-  Queue& queue = queues_[get_queue_key(job)];
-  queue.entries.insert(get_queue_entry(job));
-  if (queue.worker_count < (job.is_repair ? kRepairWorkerCount : kBackfillWorkerCount)) {
-    ++queue.worker_count;
-    workers_.spawn(run_worker(get_queue_key(job)));
-  }
+  queues_[get_queue_key(job)].entries.insert(get_queue_entry(job));
+  start_worker(get_queue_key(job));
   const FragmentKey key = get_fragment_key(job);
   jobs_[key] = std::make_shared<RebuildJob>(std::move(job));
 }
@@ -96,16 +108,34 @@ RebuildScheduler::QueueEntry RebuildScheduler::get_queue_entry(const RebuildJob&
   return {job.lowest_shard_count, job.debt_start_time, get_fragment_key(job)};
 }
 
+uint64_t RebuildScheduler::get_weight_limit(QueueKey queue_key) {
+  return kMaxWorkerWeight * (queue_key.second ? kRepairWorkerCount : kBackfillWorkerCount);
+}
+
 bool RebuildScheduler::is_cancelled(const RebuildJob& job) const {
   return find_job(job.segment_id, job.target.shard_index()) != &job;
 }
 
+void RebuildScheduler::start_worker(QueueKey queue_key) {
+  Queue& queue = queues_[queue_key];
+  if (queue.entries.empty() || queue.worker_weight + kMaxWorkerWeight > get_weight_limit(queue_key))
+    return;
+  queue.worker_weight += kMaxWorkerWeight;
+  workers_.spawn(run_worker(queue_key));
+}
+
+// A worker has the maximum weight between jobs, so that it can start any job.
 Task<void> RebuildScheduler::run_worker(QueueKey queue_key) {
   Queue& queue = queues_[queue_key];
-  while (!queue.entries.empty()) {
+  while (!queue.entries.empty() && queue.worker_weight <= get_weight_limit(queue_key)) {
     const auto job =
         jobs_.at(std::get<FragmentKey>(queue.entries.extract(queue.entries.begin()).value()));
+    const uint64_t unused_weight =
+        kMaxWorkerWeight - compute_worker_weight(*job, context_.options, context_.runtime.get_time());
+    queue.worker_weight -= unused_weight;
+    if (unused_weight > 0) start_worker(queue_key);
     const Result<void> result = co_await run_job(*job);
+    queue.worker_weight += unused_weight;
     if (!result) {
       failure_count_.Increment();
       QFS_LOG_DEBUG("rebuild of segment_id={:#x} shard_index={} on node_id={:#x} failed: {}",
@@ -122,7 +152,7 @@ Task<void> RebuildScheduler::run_worker(QueueKey queue_key) {
       }
     }
   }
-  --queue.worker_count;
+  queue.worker_weight -= kMaxWorkerWeight;
 }
 
 Task<Result<void>> RebuildScheduler::run_job(const RebuildJob& job) {

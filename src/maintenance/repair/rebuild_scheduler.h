@@ -60,14 +60,18 @@ class RebuildScheduler {
   using QueueEntry = std::tuple<int, TimePoint, FragmentKey>;
   struct Queue {
     std::set<QueueEntry> entries;
-    int worker_count = 0;
+    // The sum of the workers' weights.
+    uint64_t worker_weight = 0;
   };
 
   static FragmentKey get_fragment_key(const RebuildJob& job);
   static QueueKey get_queue_key(const RebuildJob& job);
   static QueueEntry get_queue_entry(const RebuildJob& job);
+  static uint64_t get_weight_limit(QueueKey queue_key);
 
   bool is_cancelled(const RebuildJob& job) const;
+  // Does nothing if the queue is empty or its workers have reached their limit.
+  void start_worker(QueueKey queue_key);
   Task<void> run_worker(QueueKey queue_key);
   Task<Result<void>> run_job(const RebuildJob& job);
   Task<Result<void>> add_location(const proto::SegmentRecord& record, const RebuildJob& job);

@@ -400,9 +400,7 @@ TEST_F(BackfillTest, ManySmallSegmentsAreBackfilledInTimeOntoASlowDisk) {
   crash_nodes({nodes[1], nodes[2], nodes[3], nodes[4]});
   disk.set_injected_delay(0s);
   simulator_.run_for(20s);
-  const testing::AssertionResult result = are_files_intact();
-  check_known_issue(static_cast<bool>(result), "a partition runs 4 backfill jobs per target",
-                    result.message());
+  EXPECT_TRUE(are_files_intact());
 }
 
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
