@@ -38,3 +38,17 @@ Another mount or a library in the same process is another client, which does not
 A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.
 
 **Tests.** `tests/cluster/test_lost_locks.py` and `ClientLockTest.VerificationFindsALostLockAmongNewerOnesOfItsSession`.
+
+## Why a lock in a failed partition still fences its holder
+
+The holder sees the same silence in two cases: the partition has no majority, or a majority that the holder cannot reach has given the lock to another client.
+A change must be refused in the second case, so it can be accepted in the first only with proof that no majority exists. These options were considered, and none was built.
+
+| Option | Objection |
+|---|---|
+| Accept changes while the partition is silent | Two holders change the protected files |
+| Ask the controller, or the leader of the changed partition | They can be on the holder's side of a network partition, and their answer is old on arrival |
+| Trust the last renewal until the lock's timeout | It helps for under 10 s, and makes every change depend on the client's clock, which stops in a suspended machine |
+| Let the remaining voters promise not to expire the lock | They are a minority, so the other five can expire it without them |
+| Record each expiry in all partitions before the next grant, and check it in their logs | Safe, but then one failed partition blocks the takeover of every dead client's locks. It also changes the stored format |
+| Record it only in the partitions that the holder has registered with the lock | Safe, but the first change in a further partition still needs the lock's partition. It needs a new format and a transaction per expiry |
