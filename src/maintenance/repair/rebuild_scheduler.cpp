@@ -131,7 +131,8 @@ Task<void> RebuildScheduler::run_worker(QueueKey queue_key) {
     const auto job =
         jobs_.at(std::get<FragmentKey>(queue.entries.extract(queue.entries.begin()).value()));
     const uint64_t unused_weight =
-        kMaxWorkerWeight - compute_worker_weight(*job, context_.options, context_.runtime.get_time());
+        kMaxWorkerWeight -
+        compute_worker_weight(*job, context_.options, context_.runtime.get_time());
     queue.worker_weight -= unused_weight;
     if (unused_weight > 0) start_worker(queue_key);
     const Result<void> result = co_await run_job(*job);
