@@ -13,3 +13,16 @@ Two other changes were considered and not built. Letting a refused write reopen 
 add handshakes to nodes that are already late. Letting the write wait longer gives up the immediate refusals during an outage.
 
 **Test.** `OutageRecoveryTest`, which is reported as skipped while it fails.
+
+## A prototype that detects the outage with datagrams
+
+When a circuit breaker opens, the client pings one storage node per 100 ms with a datagram for method 0, which needs no disk. Five unanswered pings and then an answered one mean that an outage has ended.
+The client then restarts its connection attempts, closes the connections that have pending calls and no response, and expedites its node probes.
+Slow disks and four paused nodes caused no reset.
+
+| Test | Before | Prototype |
+|---|---|---|
+| Refusals in five outages of 2.5 to 9 s, real processes, three runs on a loaded host | 7, 3, 4 | 0, 0, 1 |
+| Refusals 200 ms after 101 simulated outages of 2 to 12 s | Not run | 0 |
+
+The remaining refusal began 0.2 s after its outage, and its cause is unknown. The prototype is not in the product, because it closes connections and has not run against the overload and fault tests.
