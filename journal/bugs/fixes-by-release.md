@@ -26,6 +26,7 @@ The changelog has the main gains, the breaking changes and the upgrade steps.
 ### Other changes
 
 - `admin backup` removes the files and the retention of interrupted backups in its directory.
+- Mounts and library clients connect to the leaders in advance. A leader opens at most 200 connections per second for segment checks.
 - Write leases are removed. With them, 30 storage machines had a write p50 of 11 ms instead of 18. The last commit with them is `f44eb44`.
 - A slow, paused or starved metadata leader is replaced in about 60 ms, and a voter that stays slow after a minute. Leaders are balanced by load.
 - `admin partitions add` works under load. `admin backup --base` stores only the changes. Small extents are merged after 12 hours, which saves three quarters of the metadata.
