@@ -31,6 +31,36 @@ and the median read of 4 KiB took 1.2 ms instead of 0.52 ms in one run. Not trie
 **Tests.** `tests/cluster/test_mappings_beside_calls.py`, and `test_open_and_stat_keep_the_pages_of_a_writable_mapping` in `test_page_writes.py`.
 `test_read_of_an_uninspectable_caller_into_a_mapping_is_stored` in `test_kernel_limits.py` is expected to fail.
 
+## Reads from another mount
+
+**Fixed.** Every synchronous direct read now checks whether its buffer is in a shared mapping of a FUSE file system. The mount's own set of mapped files no longer decides.
+
+| Option | Result |
+|---|---|
+| The mounts of a machine publish whether they have a writable mapping | Not built: mounts in different containers share no directory or socket |
+| The mount of the mapping repairs the page | Impossible: it gets no request when a clean page is dropped, and never sees the data |
+| Ask for the buffer's address with `PROCMAP_QUERY` of Linux 6.11, while the data is fetched | 12 to 15% fewer reads of 4 KiB with 1 reader, and 18 to 23% fewer with 16 |
+| The same, in the hand-off that already reads the caller's system call | Chosen |
+
+The query causes no page fault, so it needs no new thread. It can wait for an `mmap` that waits for a write, so it has its own pool. Anonymous shared memory and files of other listed file systems need no copy.
+Linux 6.6 to 6.10 parse `maps` at every read instead, which was not measured. Earlier kernels have no shared mappings of the mount, and skip the check.
+
+The table has `fio --rw=randread` on a file of 64 MiB, in alternating runs of 3 s. 14 nodes on tmpfs, both mounts and fio shared 3 cores of a host with a load average of 56, so added processor time shows in full.
+
+| Reads/s | Before | After |
+|---|---|---|
+| 4 KiB, 1 reader | 1,966, 2,316, 2,769 | 1,309, 2,095, 2,192 |
+| 4 KiB, 16 readers | 12,484, 13,892, 13,775 | 10,300, 11,910, 12,380 |
+| 1 MiB, 1 reader | 421, 480, 663 | 419, 592, 678 |
+
+**The same loss elsewhere.** `O_DIRECT` reads of snapshots were never copied. With the copy, a read of 4.5 MiB from a snapshot or a published tree still stored only its last 0.5 MiB.
+Those files lacked `FOPEN_DIRECT_IO`, so `fuse_direct_IO` sent all requests of the call at once, and only a thread's latest request is copied. An open with `O_DIRECT` now gets that flag.
+By reading, a descriptor that gets `O_DIRECT` from `fcntl` still has this loss in a read of several requests.
+
+A thread's asynchronous request could also be taken for its later read of the same inode number on another mount, whose return does not wait for the copy. The copy now compares the descriptor's device. That has no test.
+
+**Tests.** `tests/cluster/mount/test_reads_into_mappings.py`. Each case failed before its fix.
+
 ## Asynchronous reads
 
 The first test of an AIO read into a mapping, `test_asynchronous_read_into_a_mapping_is_stored`, **deadlocked the mount**. The completion calls `fuse_release_user_pages`, which locks each page of the buffer,

@@ -10,6 +10,7 @@
 #include <filesystem>
 
 #include "fuse/caller/compat_system_calls.h"
+#include "fuse/caller/mapping_query.h"
 #include "fuse/caller/thread_files.h"
 #include "io/runtime/task_scope.h"
 
@@ -83,6 +84,22 @@ bool is_waiting_for_kernel_lock(pid_t thread_id) {
 
 bool has_exited(pid_t thread_id) { return getsid(thread_id) < 0 && errno == ESRCH; }
 
+// `text` is that of /proc/<thread_id>/syscall.
+SystemCall parse_system_call(pid_t thread_id, std::string text) {
+  SystemCall call{.thread_id = thread_id, .is_inspectable = !text.empty() || has_exited(thread_id)};
+  char* position = text.data();
+  const long number = std::strtol(position, &position, 10);
+  if (position == text.data() || number < 0) return call;
+  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
+  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
+  // A worker of io_uring shows the registers of the thread that created it, but no stack pointer.
+  call.number = stack_pointer != 0 ? number : SystemCall::kRingWorker;
+  if (stack_pointer != 0 && stack_pointer <= UINT32_MAX && is_32_bit_program(thread_id)) {
+    return translate_32_bit_call(call);
+  }
+  return call;
+}
+
 }  // namespace
 
 bool SystemCall::is_synchronous_read() const {
@@ -119,9 +136,11 @@ CallerInspector::CallerInspector(EventLoop& loop)
     : loop_(loop),
       has_ptrace_capability_(has_ptrace_capability()),
       file_readers_(loop, kMaxReaderCount),
-      memory_readers_(loop, kMaxReaderCount) {
+      memory_readers_(loop, kMaxReaderCount),
+      mapping_readers_(loop, kMaxReaderCount) {
   file_readers_.start_first_thread();
   memory_readers_.start_first_thread();
+  mapping_readers_.start_first_thread();
 }
 
 Task<Result<void>> CallerInspector::verify_caller(pid_t thread_id) {
@@ -155,7 +174,8 @@ Failure make_inspection_error(pid_t thread_id) {
 // Only the intervals in which the reader waits for a lock count, so a reader that is merely not
 // scheduled has no timeout.
 template <typename Read>
-Task<std::optional<std::invoke_result_t<Read>>> CallerInspector::run_file_reader(Read read) {
+Task<std::optional<std::invoke_result_t<Read>>> CallerInspector::run_reader(BlockingPool& pool,
+                                                                            Read read) {
   const auto reader_id = std::make_shared<std::atomic<pid_t>>(0);
   const auto publish_id_and_read = [read, reader_id] {
     thread_local const pid_t own_thread_id = [] {
@@ -169,7 +189,7 @@ Task<std::optional<std::invoke_result_t<Read>>> CallerInspector::run_file_reader
   };
   std::optional<std::invoke_result_t<Read>> result;
   TaskScope scope(loop_);
-  scope.spawn(detail::store_result(file_readers_.run_call(publish_id_and_read), result));
+  scope.spawn(detail::store_result(pool.run_call(publish_id_and_read), result));
   for (int blocked_count = 0; !result && blocked_count < kMaxBlockedIntervalCount;) {
     co_await scope.join(loop_.get_time() + kReadWaitInterval);
     if (!result && is_waiting_for_kernel_lock(*reader_id)) ++blocked_count;
@@ -218,18 +238,24 @@ Task<SystemCall> CallerInspector::read_system_call(pid_t thread_id, bool is_wait
     text = co_await read_system_call_file(thread_id, is_waiting);
   }
   if (!text) co_return call;
-  if (text->empty()) call.is_inspectable = has_exited(thread_id);
-  char* position = text->data();
-  const long number = std::strtol(position, &position, 10);
-  if (text->empty() || number < 0) co_return call;
-  for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-  const uint64_t stack_pointer = std::strtoull(position, nullptr, 16);
-  // A worker of io_uring shows the registers of the thread that created it, but no stack pointer.
-  call.number = stack_pointer != 0 ? number : SystemCall::kRingWorker;
-  if (stack_pointer != 0 && stack_pointer <= UINT32_MAX && is_32_bit_program(thread_id)) {
-    co_return translate_32_bit_call(call);
+  co_return parse_system_call(thread_id, *text);
+}
+
+Task<ReadingCall> CallerInspector::inspect_reading_call(pid_t thread_id) {
+  // A thread that already sleeps needs only one hand-off.
+  if (const auto found = system_call_files_.find(thread_id); found != system_call_files_.end()) {
+    const auto inspect_thread = [thread_id, file = found->second] {
+      const SystemCall call = parse_system_call(thread_id, read_text(*file));
+      return ReadingCall{call, may_have_mapped_buffer(call)};
+    };
+    const std::optional<ReadingCall> result = co_await run_reader(mapping_readers_, inspect_thread);
+    if (result && result->call.number != SystemCall::kUnknown) co_return *result;
   }
-  co_return call;
+  const SystemCall call = co_await read_system_call(thread_id);
+  if (!call.is_synchronous_read()) co_return ReadingCall{call};
+  const auto inspect_buffers = [call] { return may_have_mapped_buffer(call); };
+  const std::optional<bool> result = co_await run_reader(mapping_readers_, inspect_buffers);
+  co_return ReadingCall{call, result.value_or(true)};
 }
 
 Task<std::string> CallerInspector::read_kernel_stack(pid_t thread_id) {

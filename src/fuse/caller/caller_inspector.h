@@ -56,6 +56,12 @@ struct BlockedWrite {
   uint64_t finished_write_count = 0;
 };
 
+struct ReadingCall {
+  SystemCall call;
+  // It is a synchronous read that may have a buffer in a shared mapping of any mount.
+  bool may_have_mapped_buffer = false;
+};
+
 // Reads from /proc what FUSE requests leave out: the system call that caused them.
 // See journal/decisions/mount-system-calls.md.
 class CallerInspector {
@@ -67,6 +73,8 @@ class CallerInspector {
   // call than the request's. `is_waiting` says that the thread waits in a write, which saves the
   // hand-off to another thread.
   Task<SystemCall> read_system_call(pid_t thread_id, bool is_waiting = false);
+  // The same for the thread of a direct read. It can wait for an mmap(2) of the thread's process.
+  Task<ReadingCall> inspect_reading_call(pid_t thread_id);
   // Returns /proc/<thread_id>/stack. It is empty while the thread runs, and without CAP_SYS_ADMIN.
   Task<std::string> read_kernel_stack(pid_t thread_id);
   // Errors: kPermissionDenied if this process cannot inspect the thread.
@@ -86,12 +94,16 @@ class CallerInspector {
   // Returns whether one of `writes` is still in progress, on the mount and inode that `call`
   // writes.
   Task<bool> has_unfinished_write(SystemCall call, std::vector<BlockedWrite> writes);
-  bool is_accessing_memory() { return !memory_readers_.is_idle(); }
+  bool is_accessing_memory() { return !memory_readers_.is_idle() || !mapping_readers_.is_idle(); }
 
  private:
-  // These two return nullopt if an execve(2) of the inspected thread blocks the read.
+  // These three return nullopt if a lock blocks the read, as in an execve(2) of the thread.
   template <typename Read>
-  Task<std::optional<std::invoke_result_t<Read>>> run_file_reader(Read read);
+  Task<std::optional<std::invoke_result_t<Read>>> run_reader(BlockingPool& pool, Read read);
+  template <typename Read>
+  auto run_file_reader(Read read) {
+    return run_reader(file_readers_, read);
+  }
   Task<std::optional<std::string>> read_system_call_file(pid_t thread_id, bool is_waiting);
 
   EventLoop& loop_;
@@ -101,6 +113,8 @@ class CallerInspector {
   // mount.
   BlockingPool file_readers_;
   BlockingPool memory_readers_;
+  // These can wait for an mmap(2) that waits for a write, whose inspection needs the other pools.
+  BlockingPool mapping_readers_;
 };
 
 Failure make_inspection_error(pid_t thread_id);

@@ -381,10 +381,9 @@ bool LastRead::record_request(uint64_t offset, uint64_t length) {
   return is_repeated;
 }
 
-Task<Result<void>> check_read_offset(CallerInspector& inspector, pid_t thread_id,
+Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
                                      TransferRequest read) {
   if (!takes_asynchronous_path(read)) co_return Result<void>{};
-  const SystemCall call = co_await inspector.read_system_call(thread_id);
   constexpr std::array kOtherReadingCalls{SYS_read,    SYS_pread64,   SYS_readv,       SYS_preadv,
                                           SYS_preadv2, SYS_io_submit, SYS_io_getevents};
   if (is_splicing_call(call) || std::ranges::count(kOtherReadingCalls, call.number) > 0) {

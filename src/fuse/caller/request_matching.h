@@ -76,7 +76,7 @@ class LastRead {
 };
 
 // Errors: kNotSupported for a read of io_uring at a file offset that the kernel would not advance.
-Task<Result<void>> check_read_offset(CallerInspector& inspector, pid_t thread_id,
+Task<Result<void>> check_read_offset(CallerInspector& inspector, SystemCall call,
                                      TransferRequest read);
 
 struct CallData {

@@ -1,5 +1,7 @@
 #include "fuse/caller/thread_files.h"
 
+#include <sys/sysmacros.h>
+
 #include <array>
 #include <filesystem>
 #include <sstream>
@@ -83,9 +85,13 @@ std::vector<SharedMapping> read_shared_mappings(pid_t thread_id) {
     SharedMapping& mapping = mappings.emplace_back();
     char separator = 0;
     std::string field;
+    unsigned device_major = 0;
+    unsigned device_minor = 0;
     std::istringstream stream(line);
     stream >> std::hex >> mapping.begin >> separator >> mapping.end >> field >>
-        mapping.file_offset >> field >> std::dec >> mapping.inode_id >> std::ws;
+        mapping.file_offset >> device_major >> separator >> device_minor >> std::dec >>
+        mapping.inode_id >> std::ws;
+    mapping.device_number = makedev(device_major, device_minor);
     std::getline(stream, mapping.path);
   }
   return mappings;

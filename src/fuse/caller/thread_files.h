@@ -43,6 +43,7 @@ struct SharedMapping {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t file_offset = 0;
+  dev_t device_number = 0;
   uint64_t inode_id = 0;
   std::string path;
 };

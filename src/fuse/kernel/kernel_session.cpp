@@ -181,6 +181,11 @@ uint32_t KernelSession::get_write_flags(const char* data) {
   return header.write_flags;
 }
 
+bool KernelSession::allows_shared_mappings() const {
+  return (kernel_offer_.flags & FUSE_INIT_EXT) != 0 &&
+         (kernel_offer_.flags2 & kDirectIoAllowMmapFlag) != 0;
+}
+
 void KernelSession::reply_with_data(fuse_req_t request, Buffer data) {
   next_reply_payload_ = std::move(data);
   fuse_reply_buf(request, next_reply_payload_.data(), next_reply_payload_.size());

@@ -55,6 +55,8 @@ class KernelSession {
   // Returns whether the kernel may invalidate an entry whose lookup fails with any error but ENOMEM
   // and EINTR.
   bool may_invalidate_after_failed_lookup() const;
+  // Returns whether the kernel permits MAP_SHARED on a file with FOPEN_DIRECT_IO.
+  bool allows_shared_mappings() const;
   MountClone& get_clone() { return clone_; }
   void set_root_inode_id(InodeId inode_id) { identity_.root_inode_id = inode_id; }
   // Leaves further requests in the kernel's queue.

@@ -9,7 +9,7 @@
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
-#include "fuse/pages/mapped_buffers.h"
+#include "fuse/operations/direct_read.h"
 #include "fuse/writes/request_gathering.h"
 #include "io/runtime/concurrent_loop.h"
 
@@ -35,57 +35,40 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
                                    off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
-  std::optional<PageAccessQueue::Access> page_read;
-  std::optional<MappedBufferWriter> buffer_writer;
-  // Only a read into the page cache has no lock owner. Some kernels serve sendfile(2) and splice(2)
-  // from there, without another request. EINVAL makes programs fall back to read(2).
-  if (file.lock_owner == 0) {
-    node->mapping.may_have_cached_pages = true;
-    if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
-    page_read.emplace(node->mapping.accesses, PageAccessQueue::Kind::kPageRead,
-                      Range{static_cast<uint64_t>(offset), offset + length});
-    SystemCall call;
-    if (!node->mapping.has_final_pages)
-      call = co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    const bool is_kernel_copy =
-        call.number == SYS_copy_file_range && context.open_files.at(file.fh).is_kernel_copy_source;
-    if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
-      co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
-    }
-    co_await page_read->wait_for_predecessors();
-  } else {
-    co_await buffer_writer.emplace(context.reading_threads, request.get_caller().pid)
-        .wait_for_earlier_copy();
-  }
-  std::optional<Result<void>> offset_check;
-  TaskScope scope(Runtime::get_current());
-  if (!page_read) {
+  // Only a read into the page cache has no lock owner.
+  if (file.lock_owner != 0) {
     const TransferRequest read{
         .inode_id = node->handle.inode_id,
         .offset = static_cast<uint64_t>(offset),
         .file_flags = file.flags,
         .is_at_unadvanced_offset =
             context.open_files.at(file.fh).last_read.record_request(offset, length)};
-    scope.spawn(detail::store_result(
-        check_read_offset(context.caller_inspector, request.get_caller().pid, read), offset_check));
+    co_return co_await reply_to_direct_read(request, read,
+                                            read_open_file(context, file.fh, offset, length));
   }
+  node->mapping.may_have_cached_pages = true;
+  if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
+  PageAccessQueue::Access page_read(node->mapping.accesses, PageAccessQueue::Kind::kPageRead,
+                                    Range{static_cast<uint64_t>(offset), offset + length});
+  SystemCall call;
+  if (!node->mapping.has_final_pages)
+    call = co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+  const bool is_kernel_copy =
+      call.number == SYS_copy_file_range && context.open_files.at(file.fh).is_kernel_copy_source;
+  // Some kernels serve sendfile(2) and splice(2) from the page cache, without another request.
+  // EINVAL makes programs fall back to read(2).
+  if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
+  }
+  co_await page_read.wait_for_predecessors();
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
-  co_await scope.join();
-  if (offset_check) QFS_CO_RETURN_IF_ERROR(*offset_check);
-  if (page_read) {
-    if (node->writer_count > 0)
-      node->mapping.shared_pages.record_contents(offset, length, data.get_view());
-    // The kernel takes a short read for the end of the file.
-    if (data.size() < length) {
-      node->kernel_attributes.add_possible_size(offset + data.size());
-      node->mapping.accesses.record_end_of_file(offset + data.size());
-    }
-  } else if (buffer_writer && !context.writable_mapping_node_ids.empty() && !data.empty()) {
-    const TransferRequest read{node->handle.inode_id, static_cast<uint64_t>(offset), file.flags,
-                               data};
-    QFS_CO_RETURN_IF_ERROR(co_await buffer_writer->copy_data(context.caller_inspector, read));
+  if (node->writer_count > 0)
+    node->mapping.shared_pages.record_contents(offset, length, data.get_view());
+  // The kernel takes a short read for the end of the file.
+  if (data.size() < length) {
+    node->kernel_attributes.add_possible_size(offset + data.size());
+    node->mapping.accesses.record_end_of_file(offset + data.size());
   }
-  if (!page_read) request.prepare_read_reply();
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }

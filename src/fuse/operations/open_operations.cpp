@@ -4,6 +4,7 @@
 #include "client/immutable/writer_registry.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/operations/direct_read.h"
 
 namespace quorumfs {
 namespace {
@@ -73,7 +74,8 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
-  file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages;
+  file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages ||
+                   needs_serial_requests(context, file.flags);
   file.fh = context.next_open_handle++;
   context.open_files[file.fh] = std::move(open_file);
   if (file.direct_io) context.session.allow_parallel_writes_in_next_reply();

@@ -1,6 +1,7 @@
 #include "fuse/pages/mapped_buffers.h"
 
 #include "fuse/caller/call_transfers.h"
+#include "fuse/caller/mapping_query.h"
 #include "fuse/caller/thread_files.h"
 
 namespace quorumfs {
@@ -51,7 +52,8 @@ Result<void> copy_and_verify_page(const Descriptor& memory, const PageCopy& copy
   return {};
 }
 
-Result<void> copy_to_call_buffers(const SystemCall& call, const TransferRequest& read,
+Result<void> copy_to_call_buffers(const SystemCall& call, dev_t device_number,
+                                  const TransferRequest& read,
                                   const std::weak_ptr<void>& pending_request) {
   const std::vector<SharedMapping> mappings = read_shared_mappings(call.thread_id);
   if (mappings.empty()) return {};
@@ -63,7 +65,8 @@ Result<void> copy_to_call_buffers(const SystemCall& call, const TransferRequest&
   const std::vector<PageCopy> copies =
       list_page_copies(mappings, read_buffer_list(call.thread_id, transfer),
                        read.offset - call_offset, read.data.get_view());
-  if (copies.empty()) return {};
+  if (copies.empty() || is_on_other_device(call.thread_id, call.arguments[0], device_number))
+    return {};
   // Once the request is aborted, the thread id can name another program. This file keeps the
   // address space from the time of its open, unlike process_vm_writev(2).
   const Result<Descriptor> memory = open_thread_file(call.thread_id, "mem", O_RDWR);
@@ -90,14 +93,16 @@ Task<void> MappedBufferWriter::wait_for_earlier_copy() {
   const std::optional<Semaphore::Permit> permit = co_await thread_->copy_lock.acquire();
 }
 
-Task<Result<void>> MappedBufferWriter::copy_data(CallerInspector& inspector, TransferRequest read) {
+Task<Result<void>> MappedBufferWriter::copy_data(CallerInspector& inspector, dev_t device_number,
+                                                 TransferRequest read) {
   const SystemCall call = co_await inspector.read_system_call(thread_id_);
   const std::optional<Semaphore::Permit> permit = co_await thread_->copy_lock.acquire();
   if (!call.is_synchronous_read() || request_number_ != thread_->request_count)
     co_return Result<void>{};
   const auto pending_request = std::make_shared<bool>();
-  const auto copy_to_buffers = [call, read, request = std::weak_ptr<void>(pending_request)] {
-    return copy_to_call_buffers(call, read, request);
+  const auto copy_to_buffers = [call, device_number, read,
+                                request = std::weak_ptr<void>(pending_request)] {
+    return copy_to_call_buffers(call, device_number, read, request);
   };
   co_return co_await inspector.run_memory_reader(copy_to_buffers);
 }

@@ -27,9 +27,10 @@ class MappedBufferWriter {
 
   // Call it before any reply.
   Task<void> wait_for_earlier_copy();
-  // Call it before the reply, and cancel it before any earlier reply.
-  // Errors: kUnavailable if a page cannot be faulted in.
-  Task<Result<void>> copy_data(CallerInspector& inspector, TransferRequest read);
+  // Call it before the reply, and cancel it before any earlier reply. `device_number` is this
+  // mount's. Errors: kUnavailable if a page cannot be faulted in.
+  Task<Result<void>> copy_data(CallerInspector& inspector, dev_t device_number,
+                               TransferRequest read);
 
  private:
   ThreadStates& threads_;

@@ -2,6 +2,7 @@
 
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/acl_operations.h"
+#include "fuse/operations/direct_read.h"
 #include "fuse/snapshots/search_permission.h"
 
 namespace quorumfs {
@@ -108,16 +109,21 @@ void handle_open(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     return;
   }
   file->keep_cache = 1;
+  file->direct_io = needs_serial_requests(KernelSession::get_context(request), file->flags);
   fuse_reply_open(request, file);
 }
 
 Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t size, off_t offset,
-                    fuse_file_info) {
+                    fuse_file_info file) {
   MountContext& context = request.get_context();
-  const SnapshotInode file = context.snapshot_nodes.get_node(node_id).inode;
-  QFS_CO_ASSIGN_OR_RETURN(Buffer data,
-                          co_await SnapshotReader(context.client).read_file(file, offset, size));
-  request.prepare_read_reply();
+  const SnapshotInode inode = context.snapshot_nodes.get_node(node_id).inode;
+  SnapshotReader reader(context.client);
+  // Only a read into the page cache has no lock owner.
+  if (file.lock_owner != 0) {
+    const TransferRequest read{get_inode_number(inode), static_cast<uint64_t>(offset), file.flags};
+    co_return co_await reply_to_direct_read(request, read, reader.read_file(inode, offset, size));
+  }
+  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await reader.read_file(inode, offset, size));
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }

@@ -16,7 +16,7 @@ from mount_support import (
     FORK_CONTEXT, add_mount, join_processes, open_descriptor, pause_mount, start_process,
 )
 from mount_variants import repeat_with_scheduling_delays
-from test_mappings_beside_calls import clear_range, map_again
+from test_mappings_beside_calls import clear_range
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
 MNT_FORCE = 1
@@ -31,23 +31,6 @@ def map_without_fstat(descriptor):
     """mmap.mmap() calls fstat, which would wait for a paused mount."""
     ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ, mmap.MAP_SHARED, descriptor,
                            ctypes.c_long(0))
-
-
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_mmap drops pinned pages")
-def test_read_from_another_mount_into_a_mapping_is_stored(shared_cluster, shared_directories):
-    source_path, target_path = shared_directories[1] / "source", shared_directories[0] / "target"
-    source_path.write_bytes(b"new")
-    target_path.write_bytes(b"old")
-    with map_file(target_path) as (target, mapping), \
-            open_descriptor(source_path, os.O_RDONLY) as source:
-        with pause_mount(shared_cluster.get_pid(1, "client")):
-            reader = start_process(os.preadv, source, [mapping], 0)
-            wait_for_request(reader)
-            map_again(target)
-        join_processes(reader)
-        mapping.flush()
-    assert target_path.read_bytes() in (b"old", b"new")
-    check_known_issue(target_path.read_bytes() == b"new", "the data of the read is lost")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="fuse_file_mmap drops pinned pages")
