@@ -26,3 +26,19 @@ Ignoring idle rings would narrow the case, but a finished entry of the same ring
 Any matching entry with an explicit offset had won. Now the entry that its ring has consumed last wins, and idle rings count as oldest.
 Refusing whenever both match was rejected: a program that falls back to explicit offsets, or has used -1 on a socket with that descriptor number, would keep failing.
 `test_finished_entry_does_not_hide_a_later_one` failed before in all four cases.
+
+## Drained rings and registered files
+
+| Wrong answer | Fix | Test that failed before |
+|---|---|---|
+| A finished entry of another ring hid reused entries with offset -1, so writes overwrote each other and reads repeated for ever | The entries of a ring with as many completions as submissions prove no explicit offset while another ring is busy | `test_finished_entry_does_not_hide_a_reused_one_at_the_file_offset`, `test_finished_read_does_not_hide_a_reused_one_at_the_file_offset` |
+| A read of a registered file at offset -1 was not refused | Refuse it if such an entry has its length, no entry has its offset, and that offset is 0 or a descriptor's | `test_read_of_a_registered_file_at_the_file_offset_is_refused` |
+
+By reading, both rules can refuse a correct call. Completions of multishot requests can make a busy ring look drained. And a reused entry at offset 0 can have the length of a read from a registered socket.
+fio 3.33 had no error with three threads and `--rw=randrw` on files of 64 KiB: with libaio, and with io_uring with and without `--direct` and `--registerfiles`.
+
+**What stays open.** A program overwrites an entry with offset -1 by one with the same buffer and the file offset. Its request, rings and descriptors then equal those of an ordinary write at that explicit offset,
+because `io_kiocb_update_pos` has replaced -1 before FUSE sees it. `test_entry_with_an_explicit_offset_does_not_hide_its_predecessor` builds that state.
+A refusal would fail every second write to offset 0 of a program that only uses explicit offsets, as fio does in each pass. Refusing the first unreadable read would likewise fail programs with a small ring at the start of a file.
+
+ext4 on Linux 7.3 has the same result with `O_DIRECT`: a read and a write of 4,096 bytes at offset -1 succeeded, and left the file offset at 0.

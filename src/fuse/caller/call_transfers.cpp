@@ -20,6 +20,8 @@ struct RingState {
   uint32_t consumed_count = 0;
   // The ring has posted as many completions as it has consumed entries.
   bool is_idle = false;
+  // It also has no submission in progress, whose entries do not yet count as consumed.
+  bool is_drained = false;
 };
 
 RingState read_ring_state(pid_t thread_id, uint64_t address) {
@@ -34,12 +36,14 @@ RingState read_ring_state(pid_t thread_id, uint64_t address) {
   const std::vector<uint32_t> words = read_array<uint32_t>(thread_id, address, word_count);
   if (words.size() < word_count) return {};
   const auto get_word = [&](uint32_t offset) { return words[offset / sizeof(uint32_t)]; };
+  const bool is_idle = get_word(layout->cq_off.tail) == get_word(layout->sq_off.head);
   return {.entry_count = std::max(get_word(layout->sq_off.ring_entries), 1U),
           .consumed_count = get_word(layout->sq_off.head),
-          .is_idle = get_word(layout->cq_off.tail) == get_word(layout->sq_off.head)};
+          .is_idle = is_idle,
+          .is_drained = is_idle && get_word(layout->sq_off.tail) == get_word(layout->sq_off.head)};
 }
 
-// Calls visit(entry, age) for each submission entry of the thread's process. See Transfer::age.
+// Calls visit(entry, age, is_in_drained_ring) for each submission entry of the thread's process.
 template <typename Visit>
 void visit_submission_entries(pid_t thread_id, Visit visit) {
   std::vector<SharedMapping> mappings = read_shared_mappings(thread_id);
@@ -61,7 +65,7 @@ void visit_submission_entries(pid_t thread_id, Visit visit) {
         std::cmp_greater(length, getpagesize()) && entries.size() > ring.entry_count ? 2 : 1;
     for (uint32_t index = 0; index * stride < entries.size(); ++index) {
       const uint64_t age = (ring.consumed_count - 1 - index) % ring.entry_count;
-      visit(entries[index * stride], ring.is_idle ? age + UINT32_MAX : age);
+      visit(entries[index * stride], ring.is_idle ? age + UINT32_MAX : age, ring.is_drained);
     }
   }
 }
@@ -114,18 +118,20 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
           : std::array{IORING_OP_WRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED};
   std::vector<Transfer> transfers;
   const bool is_32_bit = is_32_bit_program(thread_id);
-  visit_submission_entries(thread_id, [&](const io_uring_sqe& entry, uint64_t age) {
-    const bool is_vectored = entry.opcode == vectored_opcode;
-    if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) return;
-    transfers.push_back({.address = entry.addr,
-                         .count = entry.len,
-                         .is_vectored = is_vectored,
-                         .offset = entry.off,
-                         .flags = static_cast<uint32_t>(entry.rw_flags),
-                         .is_32_bit = is_32_bit,
-                         .age = age});
-    if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
-  });
+  visit_submission_entries(
+      thread_id, [&](const io_uring_sqe& entry, uint64_t age, bool is_drained) {
+        const bool is_vectored = entry.opcode == vectored_opcode;
+        if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) return;
+        transfers.push_back({.address = entry.addr,
+                             .count = entry.len,
+                             .is_vectored = is_vectored,
+                             .offset = entry.off,
+                             .flags = static_cast<uint32_t>(entry.rw_flags),
+                             .is_32_bit = is_32_bit,
+                             .age = age,
+                             .is_in_drained_ring = is_drained});
+        if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
+      });
   return transfers;
 }
 

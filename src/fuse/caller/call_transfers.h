@@ -27,6 +27,9 @@ struct Transfer {
   // For io_uring, the number of entries that its ring has consumed since. Those of an idle ring
   // are older than all others.
   uint64_t age = 0;
+  // Its ring has as many completions as submissions. The completions of multishot requests count
+  // too, so the entry can still be in progress.
+  bool is_in_drained_ring = false;
 };
 
 enum class TransferDirection { kRead, kWrite };

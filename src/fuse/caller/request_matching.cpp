@@ -130,6 +130,32 @@ Result<void> check_ring_advances_offset(const TransferRequest& request) {
       "io_uring needs an explicit offset, because the kernel does not advance offset -1");
 }
 
+// Returns whether the write may use offset -1. Errors: kNotSupported if an earlier one may have
+// too.
+Result<bool> check_unreadable_write(const SystemCall& call, const TransferRequest& write) {
+  if (!may_be_ring_transfer_at_file_offset(call, write)) return false;
+  if (write.is_at_unadvanced_offset) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
+  return true;
+}
+
+// Removes the entries of drained rings, if another ring can have sent the request. Returns whether
+// it has removed any.
+bool remove_finished_transfers(pid_t thread_id, std::vector<Transfer>& transfers) {
+  const auto is_finished = [](const Transfer& transfer) { return transfer.is_in_drained_ring; };
+  return std::ranges::any_of(transfers, is_finished) && may_have_unfinished_ring_entry(thread_id) &&
+         std::erase_if(transfers, is_finished) > 0;
+}
+
+// Neither the inode nor the offset of a registered file is readable, so this compares the length.
+bool may_be_registered_read_at_file_offset(pid_t thread_id, const Transfer& transfer,
+                                           const TransferRequest& read) {
+  if (transfer.descriptor || transfer.offset != Transfer::kFileOffset) return false;
+  const uint64_t length = get_total_length(read_buffer_list(thread_id, transfer));
+  return length == read.read_length ||
+         (length > read.read_length &&
+          may_fill_request(read.read_length, transfer.is_vectored ? transfer.count : 1));
+}
+
 bool is_splicing_call(const SystemCall& call) {
   return call.number == SYS_sendfile || call.number == SYS_splice ||
          call.number == SYS_copy_file_range;
@@ -209,7 +235,13 @@ Result<std::optional<WriteMatch>> match_ring_entries(const SystemCall& call,
       remove_older_transfers(transfer, transfers);
     }
   }
-  if (const auto match = match_transfers(thread_id, transfers, write)) return match;
+  if (auto match = match_transfers(thread_id, transfers, write)) {
+    if (remove_finished_transfers(thread_id, transfers) &&
+        !match_transfers(thread_id, transfers, write)) {
+      QFS_ASSIGN_OR_RETURN(match->may_use_file_offset, check_unreadable_write(call, write));
+    }
+    return match;
+  }
   const auto match = match_transfers(thread_id, file_offset_transfers, write);
   if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
   if (match || !call.is_running_io_uring()) return match;
@@ -254,10 +286,7 @@ Result<WriteMatch> inspect_write(const SystemCall& call, const TransferRequest& 
       (write.file_flags & O_DIRECT) == 0) {
     return classify_kernel_write(write);
   }
-  const bool may_use_file_offset = may_be_ring_transfer_at_file_offset(call, write);
-  if (may_use_file_offset && write.is_at_unadvanced_offset) {
-    QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
-  }
+  QFS_ASSIGN_OR_RETURN(const bool may_use_file_offset, check_unreadable_write(call, write));
   return WriteMatch{.kind = classify_without_flags(write),
                     .is_asynchronous = true,
                     .may_use_file_offset = may_use_file_offset};
@@ -284,13 +313,20 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
     may_use_file_offset = true;
     remove_older_transfers(transfer, transfers);
   }
+  if (!may_use_file_offset) remove_finished_transfers(thread_id, transfers);
   if (std::ranges::count(transfers, read.offset, &Transfer::offset) > 0) return {};
   if (may_use_file_offset) return check_ring_advances_offset(read);
-  if (!read.is_at_unadvanced_offset) return {};
+  const bool may_be_registered = std::ranges::any_of(transfers, [&](const Transfer& transfer) {
+    return may_be_registered_read_at_file_offset(thread_id, transfer, read);
+  });
+  if (!read.is_at_unadvanced_offset && !may_be_registered) return {};
   // An AIO read matches no transfer either, and another thread's ring can be busy meanwhile.
   const bool may_be_aio = !call.is_running_io_uring() && (read.file_flags & O_DIRECT) != 0 &&
                           has_aio_context(thread_id);
-  if (may_be_aio || !may_be_ring_transfer_at_file_offset(call, read)) return {};
+  // A registered file needs no descriptor.
+  const bool is_at_initial_offset = may_be_registered && read.offset == 0;
+  if (may_be_aio || (!is_at_initial_offset && !may_be_ring_transfer_at_file_offset(call, read)))
+    return {};
   return check_ring_advances_offset(read);
 }
 

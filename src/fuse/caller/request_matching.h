@@ -32,6 +32,8 @@ struct TransferRequest {
   // An earlier write through the handle at `offset` had WriteMatch::may_use_file_offset. In a read,
   // it repeats the last one.
   bool is_at_unadvanced_offset = false;
+  // 0 in a write.
+  uint64_t read_length = 0;
 };
 
 // Returns whether an AIO or io_uring call goes through fuse_direct_IO(), which sends all of its

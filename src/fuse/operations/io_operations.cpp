@@ -42,7 +42,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
         .offset = static_cast<uint64_t>(offset),
         .file_flags = file.flags,
         .is_at_unadvanced_offset =
-            context.open_files.at(file.fh).last_read.record_request(offset, length)};
+            context.open_files.at(file.fh).last_read.record_request(offset, length),
+        .read_length = length};
     co_return co_await reply_to_direct_read(request, read,
                                             read_open_file(context, file.fh, offset, length));
   }

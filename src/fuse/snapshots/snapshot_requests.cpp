@@ -120,7 +120,10 @@ Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t size, off
   SnapshotReader reader(context.client);
   // Only a read into the page cache has no lock owner.
   if (file.lock_owner != 0) {
-    const TransferRequest read{get_inode_number(inode), static_cast<uint64_t>(offset), file.flags};
+    const TransferRequest read{.inode_id = get_inode_number(inode),
+                               .offset = static_cast<uint64_t>(offset),
+                               .file_flags = file.flags,
+                               .read_length = size};
     co_return co_await reply_to_direct_read(request, read, reader.read_file(inode, offset, size));
   }
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await reader.read_file(inode, offset, size));

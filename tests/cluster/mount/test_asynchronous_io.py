@@ -7,6 +7,7 @@ import os
 import random
 import select
 import signal
+import struct
 import threading
 import time
 from collections import Counter
@@ -22,6 +23,8 @@ from mount_support import (
 )
 from mount_variants import mount_directory, repeat_in_background
 from test_system_calls import APPEND_FLAGS, requires_io_uring
+
+IO_URING_REGISTER, IORING_REGISTER_FILES, IOSQE_FIXED_FILE = 427, 2, 1
 
 requires_noappend = pytest.mark.skipif(
     not system_calls.has_kernel_version(6, 9), reason="RWF_NOAPPEND needs Linux 6.9"
@@ -264,7 +267,6 @@ def test_io_uring_writes_at_the_file_offset_whose_entries_are_reused(
 
 
 @requires_io_uring
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the finished entry matches the request")
 def test_finished_entry_does_not_hide_a_reused_one_at_the_file_offset(shared_cluster, paths):
     ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(b"..", 2)
     with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
@@ -273,7 +275,35 @@ def test_finished_entry_does_not_hide_a_reused_one_at_the_file_offset(shared_clu
             with contextlib.suppress(OSError):
                 issue_before_inspection(shared_cluster, descriptor, -1, 0, clear_entry, buffer)
     clear_entry(ring)
+    assert paths[1].read_bytes() == b"ab"
+
+
+@requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the new entry matches the request")
+def test_entry_with_an_explicit_offset_does_not_hide_its_predecessor(shared_cluster, paths):
+    def set_explicit_offset(ring):
+        ring._entries[8:16] = bytes(8)
+
+    # The submission of an extending write would wait for the mount.
+    paths[1].write_bytes(b"..")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
+        for data in (b"ab", b"cd"):
+            with contextlib.suppress(OSError):
+                issue_before_inspection(
+                    shared_cluster, descriptor, -1, 0, set_explicit_offset, data)
     check_known_issue(paths[1].read_bytes() != b"cd", "the second write replaced the first")
+
+
+@requires_io_uring
+def test_explicit_offset_is_repeated_beside_a_finished_entry(paths):
+    def alternate_rings():
+        buffer = ctypes.create_string_buffer(b"ab", 2)
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            for ring in [system_calls._Ring(entry_count=2) for _ in range(2)] * 3:
+                for opcode in (system_calls._IORING_OP_WRITE, system_calls._IORING_OP_READ):
+                    assert ring.run_request(opcode, descriptor, buffer, 0) == 2
+
+    join_processes(start_process(alternate_rings))
 
 
 @requires_io_uring
@@ -311,6 +341,49 @@ def test_io_uring_read_at_the_file_offset_whose_entry_is_reused_is_refused(share
         assert read_with_reused_entry(shared_cluster, descriptor, 4) == b"0123"
         with expect_errno(errno.EOPNOTSUPP):
             read_with_reused_entry(shared_cluster, descriptor, 4)
+
+
+@requires_io_uring
+def test_finished_read_does_not_hide_a_reused_one_at_the_file_offset(shared_cluster, paths):
+    def read_beside_finished_entry():
+        ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(4)
+        with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+            ring.run_request(system_calls._IORING_OP_READ, descriptor, buffer, 0)
+            assert os.pread(descriptor, 1, 7) == b"7"
+            assert read_with_reused_entry(shared_cluster, descriptor, 4) == b"0123"
+            with expect_errno(errno.EOPNOTSUPP):
+                read_with_reused_entry(shared_cluster, descriptor, 4)
+
+    paths[1].write_bytes(b"01234567")
+    join_processes(start_process(read_beside_finished_entry))
+
+
+@requires_io_uring
+@pytest.mark.parametrize("length", [2, 5 << 20])
+@pytest.mark.parametrize("is_closed", [False, True], ids=["open", "closed"])
+def test_read_of_a_registered_file_at_the_file_offset_is_refused(paths, length, is_closed):
+    def read_registered_file(ring, offset):
+        buffer = ctypes.create_string_buffer(length)
+        ring.submit_entry(struct.pack("BB6xqQI36x", system_calls._IORING_OP_READ, IOSQE_FIXED_FILE,
+                                      offset, ctypes.addressof(buffer), length))
+        return ring.wait_for_result()
+
+    def register_and_read():
+        ring = system_calls._Ring()
+        descriptor = ctypes.c_int(os.open(paths[0], os.O_RDONLY | os.O_DIRECT))
+        system_calls._call_kernel(IO_URING_REGISTER, ring._descriptor, IORING_REGISTER_FILES,
+                                  ctypes.addressof(descriptor), 1)
+        if is_closed:
+            os.close(descriptor.value)
+        else:
+            os.lseek(descriptor.value, 1, os.SEEK_SET)
+        with expect_errno(errno.EOPNOTSUPP):
+            read_registered_file(ring, -1)
+        for offset in (0, 0, 1, 1):
+            assert read_registered_file(ring, offset) == length
+
+    os.truncate(paths[1], 2 * length)
+    join_processes(start_process(register_and_read))
 
 
 @requires_io_uring
