@@ -178,7 +178,7 @@ In these cases the kernel answers without the mount, or hides the difference fro
 | Call | Behaviour | Remedy |
 |---|---|---|
 | `copy_file_range`, AIO and io_uring reads, `FIONREAD`, a new mapping, and on those kernels `sendfile` and `splice` | Use the kernel's size and pages. Those miss other clients' changes while the mount is silent for over 0.3 s, and in a few other cases. Dirty pages stay old until they are written | Lock the file first, or use `read` |
-| A read of io_uring with offset -1 and an unreadable entry or a registered file | Does not advance the file offset | Pass offsets |
+| A read of io_uring with offset -1 and an unreadable entry, or rarely a registered file | Does not advance the file offset | Pass offsets |
 | A write of over 128 buffers with an unreadable entry, if its submission has to wait, or it lacks `O_DIRECT` up to Linux 6.12 | Is committed in parts, and can fail after some of them | Submit fewer buffers |
-| A read into a shared mapping: from another mount, with `O_DIRECT` from another file system, or by AIO or io_uring | Can be lost if the mapped file is meanwhile mapped again, locked, resized or written by another client | Read into private memory, and copy |
+| A read into a shared mapping: by AIO or io_uring, with `O_DIRECT` from another file system, or from an immutable file whose `O_DIRECT` was set by `fcntl` | Can be lost if the mapped file is meanwhile mapped again, locked, resized or written by another client | Read into private memory, and copy |
 | `sync` and `syncfs` | Wait for buffered writes only if the kernel offers `FUSE_HAS_SYNCFS`. That needs FUSE 7.47 and a mount by root | `fsync` |
