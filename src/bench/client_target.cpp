@@ -37,11 +37,7 @@ class ClientTarget final : public Target {
   ClientTarget(Runtime& runtime, Network& network, const ClientConfig& config)
       : client_(runtime, network, config.seeds, config.options) {}
 
-  Task<Result<void>> connect(Deadline deadline) {
-    // As in the library.
-    client_.start_leader_connections(LeaderConnector::IdleConnections::kClose);
-    return client_.connect(deadline);
-  }
+  Task<Result<void>> connect(Deadline deadline) { return client_.connect(deadline); }
 
   Task<OpenResult> create_file(std::string path, WriteAccess access) override {
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client_, path));

@@ -66,11 +66,6 @@ Task<Result<void>> Client::connect(Deadline deadline) {
   co_return {};
 }
 
-void Client::start_leader_connections(LeaderConnector::IdleConnections idle_connections) {
-  components_->leader_connector.emplace(components_->group_client, components_->cluster_view,
-                                        idle_connections);
-}
-
 const proto::Credential& Client::get_credential() const {
   return components_->cluster_view.get_map()->credentials().own_record();
 }

@@ -6,7 +6,6 @@
 
 #include "client/client_options.h"
 #include "client/file_types.h"
-#include "client/leader_connector.h"
 #include "cluster/cluster_view.h"
 #include "common/buffer.h"
 #include "common/result.h"
@@ -66,8 +65,6 @@ class Client {
   // Waits for the first cluster map. Call it before any other operation.
   // Errors: kUnavailable, with the last reason.
   Task<Result<void>> connect(Deadline deadline);
-  // Connects to the partitions' leaders in the background. For clients that run for long.
-  void start_leader_connections(LeaderConnector::IdleConnections idle_connections);
   // These two require a successful connect(). The default credential has an empty record.
   const proto::Credential& get_credential() const;
   // The directory at which paths start.

@@ -60,7 +60,6 @@ struct Client::Components {
   std::optional<FileSystemUsage> usage;
   TimePoint usage_expiry;
   VolumeStatusCache volume_statuses;
-  std::optional<LeaderConnector> leader_connector;
 };
 
 }  // namespace quorumfs

@@ -56,8 +56,6 @@ std::shared_ptr<Session> Session::connect(const ClientConfig& config) {
     }
   });
   session->run_operation([](Client& client) {
-    // Connections that are kept open would be exempt from the socket limit.
-    client.start_leader_connections(LeaderConnector::IdleConnections::kClose);
     return client.connect(client.get_runtime().get_time() + kConnectTimeout);
   });
   return session;

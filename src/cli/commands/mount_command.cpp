@@ -170,7 +170,6 @@ class MountCommand final : public Command {
     config.options.waits_for_settlement = options.is_hard;
     options.connection_timeout = config.options.operation_timeout;
     Client client(loop, *network, config.seeds, config.options);
-    client.start_leader_connections(LeaderConnector::IdleConnections::kKeepOpen);
 
     const absl::Cleanup clean_up = [this] { remove_pid_file(); };
     Mount mount(loop, client, std::move(options));

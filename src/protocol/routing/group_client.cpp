@@ -57,13 +57,6 @@ struct GroupClient::State {
     }
   }
 
-  LeaderLocator& get_locator(GroupId group_id) {
-    return locators
-        .try_emplace(group_id, context.rpc_client, context.selector, group_id,
-                     [this, group_id] { notify_leader_change(group_id); })
-        .first->second;
-  }
-
   GroupCallContext context;
   std::vector<std::weak_ptr<std::function<void(GroupId)>>> subscriptions;
   std::map<GroupId, LeaderLocator> locators;
@@ -78,17 +71,6 @@ GroupClient::~GroupClient() = default;
 Leadership GroupClient::get_leadership(GroupId group_id) const {
   const auto found = state_->locators.find(group_id);
   return found == state_->locators.end() ? Leadership() : found->second.get_leadership();
-}
-
-Task<std::optional<Peer>> GroupClient::find_leader(GroupId group_id, Deadline deadline) {
-  GroupCallContext& context = state_->context;
-  if (!check_own_access(rpc_client_, context.cluster_view)) co_return std::nullopt;
-  LeaderLocator& locator = state_->get_locator(group_id);
-  LeaderLocator::Subscription subscription;
-  locator.add_subscription(subscription);
-  while (locator.get_leadership().leader_id == 0 && context.runtime.get_time() < deadline)
-    co_await subscription.changed.wait(std::min(deadline, locator.continue_search()));
-  co_return context.cluster_view.find_peer(locator.get_leadership().leader_id);
 }
 
 std::shared_ptr<void> GroupClient::subscribe_to_leader_changes(
@@ -112,7 +94,12 @@ Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& at
       !supported) {
     return return_delayed_refusal(state_->context.runtime, supported.error(), deadline);
   }
-  const GroupCall call{state_->context, state_->get_locator(group_id), attempt, deadline, options};
+  LeaderLocator& locator =
+      state_->locators
+          .try_emplace(group_id, rpc_client_, state_->context.selector, group_id,
+                       [this, group_id] { state_->notify_leader_change(group_id); })
+          .first->second;
+  const GroupCall call{state_->context, locator, attempt, deadline, options};
   return routing == Routing::kLeader || routing == Routing::kLeaderEvenIfSuspended
              ? run_leader_call(call)
              : run_replica_call(call);

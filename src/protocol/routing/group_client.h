@@ -94,8 +94,6 @@ class GroupClient {
   // `leader_id` is 0 if no response has named the leader yet, or that node no longer leads.
   Leadership get_leadership(GroupId group_id) const;
   NodeId get_presumed_leader(GroupId group_id) const { return get_leadership(group_id).leader_id; }
-  // Returns the presumed leader. If there is none, it asks the members until `deadline`.
-  Task<std::optional<Peer>> find_leader(GroupId group_id, Deadline deadline);
   // Calls `handler` whenever get_leadership() of a group has changed, until the result is
   // destroyed.
   [[nodiscard]] std::shared_ptr<void> subscribe_to_leader_changes(

@@ -1,5 +1,4 @@
 // Checks that handshakes do not delay writes.
-#include "client/metadata_session.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"
 
@@ -43,57 +42,6 @@ TEST(ConnectionBurstTest, FirstSegmentChecksOfALeaderDelayNoCommit) {
   for (int i = 0; i < kVoterCount; ++i) handshake_time += cluster.get_host(i).get_processor_time();
   EXPECT_GT(handshake_time / kHandshakeCost, kStorageNodeCount / 2);
   EXPECT_LT(max_latency / 1ms, 20);
-}
-
-class LeaderConnectorTest : public testing::Test {
- protected:
-  static constexpr uint32_t kPartitionCount = 8;
-
-  static SimulatedCluster::Options get_cluster_options() {
-    SimulatedCluster::Options options{.partition_count = kPartitionCount};
-    options.node.replication.is_leader_balancing_enabled = false;
-    return options;
-  }
-
-  LeaderConnectorTest() {
-    simulator_.run_for(3s);
-    client_ = cluster_.create_client("client");
-  }
-
-  uint32_t count_connected_leaders() {
-    uint32_t leader_count = 0;
-    for (PartitionId partition_id = 0; partition_id < kPartitionCount; ++partition_id) {
-      leader_count += client_->get_metadata_session().find_connected_leader(
-                          partition_id, client_->get_rpc_client()) != 0;
-    }
-    return leader_count;
-  }
-
-  Simulator simulator_{1};
-  SimulatedCluster cluster_{simulator_, get_cluster_options()};
-  std::unique_ptr<Client> client_;
-};
-
-TEST_F(LeaderConnectorTest, ConnectionsOpenGraduallyAndCloseWhenIdle) {
-  client_->start_leader_connections(LeaderConnector::IdleConnections::kClose);
-  simulator_.run_for(30ms);
-  EXPECT_LE(count_connected_leaders(), 3);
-  simulator_.run_for(1s);
-  EXPECT_EQ(count_connected_leaders(), kPartitionCount);
-  simulator_.run_for(2min);
-  // The source of the cluster map can be a leader.
-  EXPECT_LT(count_connected_leaders(), kPartitionCount / 2);
-}
-
-TEST_F(LeaderConnectorTest, ConnectionsOpenAfterALateFirstMapAndAreKeptOpen) {
-  for (int i = 0; i < cluster_.get_node_count(); ++i)
-    simulator_.block_link("client", cluster_.get_host(i).get_name());
-  client_->start_leader_connections(LeaderConnector::IdleConnections::kKeepOpen);
-  simulator_.run_for(30s);
-  EXPECT_EQ(count_connected_leaders(), 0);
-  simulator_.unblock_all_links();
-  simulator_.run_for(2min);
-  EXPECT_EQ(count_connected_leaders(), kPartitionCount);
 }
 
 }  // namespace
