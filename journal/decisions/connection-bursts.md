@@ -22,7 +22,7 @@ That exceeded the takeover timeout of 20 ms. The successor checked all segments 
 A client connected to a metadata node at its first call to it. A first write passes up to five nodes in sequence: those of the path's directories, a member that names the leader, and the leader.
 The first two are the same for all clients, and a node completes [3,000 to 4,600 handshakes per second](connection-setup.md#handshakes). That fits the p99 of 1 s when 3,000 clients start, but was not traced at that size.
 
-Mounts and the library now connect to every partition's leader after their first cluster map, one at a time, from a random partition on. The pause between two is 10 ms, or the duration of the last one.
+In `65727356`, mounts and the library connect to every partition's leader after their first cluster map, one at a time, from a random partition on. The pause between two is 10 ms, or the duration of the last one.
 A mount keeps these connections open. The library does not, because held connections are exempt from its socket limit. File commands make none.
 
 Three alternating runs had 40 nodes, 32 partitions and 400 clients at 3,000 writes/s, on nine cores of a heavily loaded host. The load started 3 s after the clients had connected. Both variants paced the probes.
@@ -34,3 +34,7 @@ Three alternating runs had 40 nodes, 32 partitions and 400 clients at 3,000 writ
 | Failed writes | 66; 3; 2 | 0; 0; 0 |
 
 The handshakes are earlier, not cheaper. A client that writes at once still waits for them.
+
+It was removed again after [a run at full size](../experiments/full-size-night.md#the-fourth-run). The first second still had a median of 1 s there, and 28 generators got their start time late,
+probably behind the 240,000 connection attempts. That load began at most 10 s after the clients had connected, so the run says nothing about mounts that have been idle for hours.
+Connecting only mounts in advance is the variant to try next.

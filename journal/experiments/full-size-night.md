@@ -96,6 +96,29 @@ A metadata node's processor time rose from 0.4 to 0.9 cores. Its store was one t
 because RocksDB keeps a single level up to 256 MB. That explains about half of the rise; two profiles of 4 s missed the compactions.
 The base level now has 32 MiB. In two simultaneous local clusters, compaction for the first 1.1 million files took 6.9 s instead of 11.4, and for the last 160,000 of them 0.7 s instead of about 3.
 
+## The release on 30 nodes
+
+[The manual](../../docs/fleet.md#30-nodes) has the figures. They cost 46 core-hours. Two further runs of `c39e41d` were ended by the schedule during their read-back.
+Four generators of one had reported: p50 39 ms, and p99 67 ms while healthy and 116 ms with a slow node.
+
+The time per write is that of `77e9cc0`, although it is 0.83 times as much on one host. Storage nodes take 6% more, and clients and metadata nodes 6% and 5% less. This was not profiled.
+At 30,000 writes/s, metadata nodes take 18% more time than in `77e9cc0`, and p99 is higher in all three runs.
+
+An earlier comparison, of `6114745`, had up to 24% stolen time. Its p50 and p99 were 22 to 25 and 46 to 73 ms, against 21 to 27 and 46 to 92 for the floor.
+With a leader's network delayed by 10 or 200 ms, or its disk by 40 ms, p99 was 50, 45 and 41 ms in one run each.
+
+## The fourth run
+
+It had the layout of run 3 and the code of `65727356`, on other machines, and cost 242 core-hours. It did not answer question 9.
+
+- 28 of the 120 generators got the start time up to about 1 s after it had passed, and ran nothing. The tool's delay of 2 s now grows with the number of hosts.
+- The floor gave no result. The script waited for the coordinator, which has no part in the floor, and the machines were released before it began.
+- The median was 57 ms at three quarters of the load, against 31 ms in run 3. Without the floor, slower machines cannot be told from slower code.
+  Stolen time was similar on average, with peaks of 72% instead of 59%. An hour earlier, the 30-node cluster had shown no such regression, without the two changes to connections.
+- Two generators had 25,794 of the 31,270 failures.
+
+Connecting in advance showed no gain, and [was removed](../decisions/connection-bursts.md#the-start-of-clients). The remaining budget did not cover a fifth run.
+
 ## Open
 
 - In the first 10 s, 3,000 new clients create 12,000 logs and connect to most metadata nodes. 0.6% of those writes failed, and 23 had an unknown outcome. A client has no hint of a
@@ -104,6 +127,4 @@ The base level now has 32 MiB. In two simultaneous local clusters, compaction fo
 - On one idle host, 1,000 nodes with 1% slow had a p99 of 42, 68 and 30 ms, against 29, 34 and 32 ms for 0.5.0 in alternating runs. p99.9 was 208 to 229 ms, against 281 to 309.
   With 300 nodes, most seconds had a p99 of 3.3 to 5 ms in both versions, with or without slow nodes. But one second, 4 to 5 s after the clients' start, had up to 300 ms,
   also without a fault. In the runs with delays from 3 ms, it had 64 to 301 ms, against 20 to 38 ms for 0.5.0. With 4 partitions it reached 660 ms.
-  In that second, 30% of the samples were in libcrypto, so it is a burst of handshakes. The likely source is the leaders' first contact with every storage node, one `check_interval` after the first segments.
-  Charging 20 requests of the probes' budget per new connection gained nothing: 342, 178 and 369 ms, against 315, 17 and 240. It was not kept.
-  The next suspect is `NodeFragmentMonitor`, which has the same interval. A node's first leadership at full size may cause the same burst.
+  It was [a burst of handshakes](../decisions/connection-bursts.md) for each leader's first check of its segments, which is now paced.

@@ -5,8 +5,7 @@ import json
 import time
 
 from fleet.barriers import BarrierServer
-from fleet.host_steps import (BENCH_EXIT_TIMEOUT_SECONDS, BENCH_SETUP_TIMEOUT_SECONDS, NIGHT_ROOT,
-                              START_DELAY_SECONDS)
+from fleet.host_steps import BENCH_EXIT_TIMEOUT_SECONDS, BENCH_SETUP_TIMEOUT_SECONDS, NIGHT_ROOT
 from fleet.local_host import TERMINATION_TIMEOUT_SECONDS, BenchProcess, LocalHost
 from fleet.plan import NODE_ROLES, FleetError
 from fleet.probes import SAMPLE_INTERVAL_SECONDS, find_unreachable_nodes
@@ -84,7 +83,7 @@ def supervise_load(local_host: LocalHost, server: BarrierServer, result: StepRes
     def start_load() -> None:
         release = server.open_barrier(
             "ready", BENCH_SETUP_TIMEOUT_SECONDS + BARRIER_TIMEOUT_SECONDS)
-        result.load_start_time = release.time + START_DELAY_SECONDS
+        result.load_start_time = release.time + result.plan.get_start_delay()
         print(f"The {result.step} starts at {time.ctime(result.load_start_time)}", flush=True)
 
     if result.step == "ramp":

@@ -16,8 +16,6 @@ from fleet.probes import (SAMPLE_INTERVAL_SECONDS, fetch_metrics, find_unreachab
                           group_messages, take_sample)
 
 NIGHT_ROOT = "/night"
-# From the opening of the barrier "ready" to second 0.
-START_DELAY_SECONDS = 2
 BENCH_SETUP_TIMEOUT_SECONDS = 60
 # From the end of the last phase to the exit of a bench process.
 BENCH_EXIT_TIMEOUT_SECONDS = 45
@@ -97,7 +95,7 @@ def run_load(local_host: LocalHost, client: BarrierClient, step: str, release: R
             except FleetError as error:
                 processes.pop(name).close()
                 client.send_message(problem=str(error))
-        start_time = client.wait_at_barrier("ready").time + START_DELAY_SECONDS
+        start_time = client.wait_at_barrier("ready").time + local_host.plan.get_start_delay()
         for process in processes.values():
             process.set_start_time(start_time)
         duration = local_host.plan.get_phases(step)[-1].end_second

@@ -118,6 +118,10 @@ class Plan:
     def get_writer_count(self) -> int:
         return DESIGN_WRITER_COUNT * self.get_storage_count() // DESIGN_STORAGE_COUNT
 
+    def get_start_delay(self) -> int:
+        """Return the seconds that all hosts get to receive the start time of a load."""
+        return 2 + len(self.hosts) // 100
+
     def get_rate(self, percent: int = 100) -> float:
         return self.rate_per_node * self.get_storage_count() * percent / 100
 
