@@ -52,3 +52,16 @@ With 20 seeds of 120 random operations by four users on two mounts, every errno,
 | The mount's root, which has no lookup | The mount fetches the attributes first |
 | The mount sees a changed ACL | It invalidates the kernel's inode before its reply, because another thread may have cached the old ACL again |
 | The mode or owner of a directory or special file has changed too | The kernel would then discard the new mode. So replies have a timeout of 0 for 1 s instead |
+
+## Cost for `ls -l`
+
+`ls -lR` of 2,000 files took 3.98 s, against 1.86 s on `a2df9be` and 1.65 s on `77e9cc0`.
+For each file, ls 9.1 calls `statx`, `lgetxattr` for the SELinux label and `getxattr` for the ACL.
+Three listings of 200 files on a second mount sent 400 to 401 `lookup`, 200 to 206 `get_attributes` and no `get_extended_attributes` requests. The older commits were not counted.
+
+By reading: the ACL query costs one lookup and, since `99b8b304`, the `get_attributes` in `report_uncached_acl`.
+Before `b4902a78` it failed with `EOPNOTSUPP`, after which ls probably omitted it for the other files.
+
+| Option | Verdict |
+|---|---|
+| Answer a `getxattr` by path from its own lookup, with `take_recent_lookup` | Not built. It would save one of the three round trips. After an open with `O_PATH`, a query of `/proc/self/fd/N` has no lookup of its own and could return a replaced ACL |
