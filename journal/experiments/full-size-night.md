@@ -101,7 +101,7 @@ The base level now has 32 MiB. In two simultaneous local clusters, compaction fo
 [The manual](../../docs/fleet.md#30-nodes) has the figures. They cost 46 core-hours. Two further runs of `c39e41d` were ended by the schedule during their read-back.
 Four generators of one had reported: p50 39 ms, and p99 67 ms while healthy and 116 ms with a slow node.
 
-The time per write is that of `77e9cc0`, although it is 0.83 times as much on one host. Storage nodes take 6% more, and clients and metadata nodes 6% and 5% less. This was not profiled.
+The time per write is that of `77e9cc0`, although it is 0.83 times as much on one host. Storage nodes take 7% more, and clients and metadata nodes 6% and 5% less. This was not profiled.
 At 30,000 writes/s, metadata nodes take 18% more time than in `77e9cc0`, and p99 is higher in all three runs.
 
 An earlier comparison, of `6114745`, had up to 24% stolen time. Its p50 and p99 were 22 to 25 and 46 to 73 ms, against 21 to 27 and 46 to 92 for the floor.
