@@ -17,6 +17,9 @@ That exceeded the takeover timeout of 20 ms. The successor checked all segments 
 | Outbound handshakes on the listener's thread | Not built. They would delay those of the clients, which reach a new leader at the same moment |
 | Open 200 connections per second, and then start all waiting probes together | Chosen. With 600 nodes, the first checks of a new leader start up to 3 s later |
 
+In the simulator, with 200 storage nodes and 0.5 ms per handshake, the slowest write fell from 92 to 7.9 ms.
+The first version of that test also passed without the change. It opened its segments one by one directly after the bootstrap, which probably spread the checks.
+
 ## The start of clients
 
 A client connected to a metadata node at its first call to it. A first write passes up to five nodes in sequence: those of the path's directories, a member that names the leader, and the leader.

@@ -14,6 +14,8 @@ TEST(ConnectionBurstTest, FirstSegmentChecksOfALeaderDelayNoCommit) {
   SimulatedCluster cluster(simulator, {.node_count = kVoterCount + kStorageNodeCount,
                                        .metadata_node_count = kVoterCount,
                                        .partition_count = 1});
+  // Each change of the cluster map after the bootstrap would start a part of the checks early.
+  simulator.run_for(12s);
   std::vector<std::unique_ptr<Client>> clients(kClientCount);
   for (int i = 0; i < kClientCount; ++i)
     clients[i] = cluster.connect_client(fmt::format("client.{}", i));
@@ -21,11 +23,8 @@ TEST(ConnectionBurstTest, FirstSegmentChecksOfALeaderDelayNoCommit) {
   SimulatedHost& host = simulator.get_host("client.0");
   const FileAttributes file = get_value(
       simulator.run_task(host, writer.create_file(kRootInodeId, "log", CreateMode::kExclusive)));
-  for (const auto& client : clients) {
-    client->prepare_for_writes();
-    simulator.run_for(5ms);
-  }
-  simulator.run_for(100ms);
+  for (const auto& client : clients) client->prepare_for_writes();
+  simulator.run_for(30ms);
   for (int i = 0; i < kVoterCount; ++i)
     cluster.get_host(i).get_processor_costs().handshake = kHandshakeCost;
 
