@@ -103,6 +103,7 @@ Measurements and prototypes, including those that failed.
 - [pjdfstest, fsx and real programs on a mount of 0.6.0](experiments/conformance.md)
 - [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
 - [Processor time per write](experiments/cpu-per-write.md)
+- [Earlier figures on one host](experiments/earlier-one-host-figures.md)
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)
@@ -111,6 +112,7 @@ Measurements and prototypes, including those that failed.
 - [3,000 mounts on one directory or file](experiments/many-mounts.md)
 - [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)
+- [The final figures of 0.6.0 on one host](experiments/one-host-figures-0.6.0.md)
 - [The floors of real programs in ordinary trees](experiments/ordinary-tree-floors.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)

@@ -14,7 +14,7 @@ may commit, and after a third loss recovery cannot tell an acknowledged append f
 
 ## Fix
 
-Two-round writes are the default again. [The measurements](../../docs/performance.md#default-settings) compare all fixes up to `4dba02e` with 0.4.0: an append takes 2.27 times as long,
+Two-round writes are the default again. [The measurements](../experiments/earlier-one-host-figures.md#writes-of-050) compare all fixes up to `4dba02e` with 0.4.0: an append takes 2.27 times as long,
 64 writers reach 0.61 times the rate and 512 reach 0.82 times. A buffered tree buffers only under a lease, so a frame in 8 KiB writes takes 19 times as long there.
 An earlier run, at `12eb240`, gave 2.05, 0.60, 0.81 and 22.
 Writes of 4 MiB became 1.3 times as fast; that was not isolated, and may come from committing the parts of a split write together.

@@ -16,7 +16,7 @@ partition for every segment, which at 75 million segments and 256 partitions wou
 | One thread per partition in progress | The command is not limited to one core |
 
 Together they gave 1.0 to 1.4 s, 4 s of CPU on the nodes and 1.0 s in the command. They were not measured separately,
-except the threads: one partition at a time takes 4.2 s. [Scaling](../../docs/scaling.md#fsck) has the larger run.
+except the threads: one partition at a time takes 4.2 s. [Scaling](../experiments/earlier-one-host-figures.md#fsck) has the larger run.
 
 Two designs were not built. Comparing hash sums on the nodes needs a snapshot of all partitions, or it never matches
 under load. Running the check on the leaders would put its memory and CPU time beside the commits.

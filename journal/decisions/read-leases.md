@@ -48,7 +48,7 @@ renames a directory which only it has used now waits 100 ms once, where it did n
 
 ## Results
 
-[The tables](../../docs/read-performance.md) compare whole versions, so they include write leases and other changes.
+[The tables](../experiments/earlier-one-host-figures.md#reads-with-leases) compare whole versions, so they include write leases and other changes.
 
 - **Rereads won.** A cached read fell from 293 to 31 µs, and a second `diff -r` from 5.1 to 1.8 s. `rm -rf` and `chmod -R` beside a `find` take 1.2 times as long as alone, instead of over 6.
 - **Removing witnessed reads lost, and I removed them before measuring.** I assumed that leases would cover most serial reads. They do not cover the lookups of `ls -l`, `rm`,
@@ -79,7 +79,7 @@ Cells are MB/s of `fio` with 4 MiB calls, as the median and range of three runs.
 | Disk | 8, 1 GiB | 556 (546-636) | 565 (482-684) |
 | Disk | 8, 2 GiB | 615 (114-702) | 803 (711-845) |
 
-The tmpfs rows used a build from shortly before that commit. [The manual](../../docs/read-performance.md#large-reads-on-a-loaded-machine) has the costs of the last row,
+The tmpfs rows used a build from shortly before that commit. [Another entry](../experiments/earlier-one-host-figures.md#large-reads-on-a-loaded-machine) has the costs of the last row,
 from which these counts are too:
 
 | Hypothesis | Evidence against it |
