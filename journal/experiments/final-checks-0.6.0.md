@@ -1,7 +1,7 @@
 # Final checks of 0.6.0
 
 A model that wrote none of the code ran these checks, so the verdicts are model-labelled.
-Clusters of 14 to 18 local nodes shared 7 cores of a loaded host with Linux 7.3, mostly on tmpfs. The runs on FINAL had 10 cores, shared with other tests.
+Clusters of 14 to 18 local nodes shared 7 cores of a loaded host with Linux 7.3, mostly on tmpfs. The runs on e612cdff had 10 cores, shared with other tests.
 Each case ran once unless noted. No latency was measured.
 
 ## Faults found
@@ -65,7 +65,12 @@ The first four runs had added scenarios. A power loss was SIGKILL of all nodes, 
 | 8d226d7b | The same, alone on 5 cores | 574,023 | 0 | 0 |
 | 8d226d7b | 102: 30 power losses, also during additions of partitions, `gc run` and the replacement of two nodes | 147,323 | 0 | 0 |
 | b45bf9c9 | 103: a rolling restart during a repair, then 4 losses; additions during takeovers and `gc run`; clocks up to 400 days off, with failovers | 294,007 | 0 | 0 |
-CHECKER_ROWS
+| e612cdff | 111: 14 scenarios with kills, pauses, delays, takeovers and the upgrade | 67,496 | 0 | 0 |
+| e612cdff | 112: 10 with wiped, old and corrupt disks, and failed clients | 97,121 | 0 | 0; 5 were late |
+| e612cdff | 113: the other 11, with `--disks 2` | 102,207 | 0 | 0 |
+
+The last three ran at once, with `--network-faults --libraries 1 --mounts 2` and without `--load`.
+The checker refused their first start, because the loopback interface was already up.
 
 In the first run, 8 of 31 mirror runs did not succeed. The second had no such failure and no refused write. The oldest sampled backfill debt of both was 2.2 s.
 
@@ -84,7 +89,10 @@ That last script failed three times on 7 cores, with `EIO`, `ETIMEDOUT` and writ
 On 893ebf97, 250 jobs had an error on a disk and 249 on tmpfs. On 8d226d7b, 236 had one on tmpfs.
 The symptoms match the known issue `starved-overload`. But the script passed on cb16c82, and no run with more cores or an earlier release has excluded a regression.
 
-REPRODUCER_TEXT
+On e612cdff, 43 ran again on 2 cores: all 33 on mounts, 5 on backups and 5 of the 8 on data loss. A sixth of those was interrupted for lack of time.
+38 passed, four failed as above, and **one hung**.
+That script pauses three of 14 nodes, and then stores to a mapping of a hard mount. The store waited in `fuse_page_mkwrite` while the mount repeated a write, so the script never resumed the nodes.
+It ended when they were resumed. A hard mount may wait in an outage, but what started the writeback so early is unknown. 4 of 4 repetitions passed.
 
 ## Not checked
 
