@@ -1,4 +1,4 @@
-"""Rolling upgrades. `max_feature_version = 1` makes a process act as the previous release."""
+"""Rolling upgrades. `max_feature_version = 1` makes a process act as an earlier release."""
 
 import errno
 import json
@@ -13,6 +13,7 @@ import pytest
 from library_support import quorumfs
 from local_cluster import BINARY, LocalCluster, kill_process, run_quorumfs, wait_until
 
+MAX_VERSION = 3
 OLD_CLIENT = {"client.max_feature_version": 1}
 FINALIZE = ["admin", "upgrade", "finalize", "--yes"]
 
@@ -90,7 +91,7 @@ def run_steps_during_nights(cluster, client_version, steps):
 def test_downgrade_upgrade_and_finalization_fail_no_operation_of_the_night(cluster):
     def upgrade_nodes():
         for index in range(cluster.node_count):
-            yield restart_node(cluster, index, 2)
+            yield restart_node(cluster, index, MAX_VERSION)
         assert "busy: 1 connected clients" in get_error(cluster, *FINALIZE)
 
     def downgrade_leaders_and_finalize():
@@ -98,13 +99,13 @@ def test_downgrade_upgrade_and_finalization_fail_no_operation_of_the_night(clust
             yield restart_node(cluster, index, 1)
             error = get_error(cluster, *FINALIZE, "--force")
             assert "unsupported_version" in error and error.endswith(f": node.{index}\n")
-            yield restart_node(cluster, index, 2)
+            yield restart_node(cluster, index, MAX_VERSION)
         assert get_versions(cluster) == (1, {1})
         cluster.run_command(*FINALIZE)
 
     run_steps_during_nights(cluster, 1, upgrade_nodes())
-    run_steps_during_nights(cluster, 2, downgrade_leaders_and_finalize())
-    assert get_versions(cluster) == (2, {2})
+    run_steps_during_nights(cluster, MAX_VERSION, downgrade_leaders_and_finalize())
+    assert get_versions(cluster) == (MAX_VERSION, {MAX_VERSION})
     cluster.run_command("backfill", "wait")
     cluster.run_command("fsck")
 
@@ -115,7 +116,7 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
     cluster.run_command("admin", "backup", backup_path)
     cluster.stop()
     for index in range(cluster.node_count):
-        set_max_version(get_node_config(cluster, index), 2)
+        set_max_version(get_node_config(cluster, index), MAX_VERSION)
     cluster.start()
     old_client = quorumfs.FileSystem(cluster.config_path, OLD_CLIENT)
     log = old_client.open("/log", "ab")
@@ -132,7 +133,7 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
     for operation in [lambda: log.write(b"after"), lambda: log.write(bytes(4 << 20)),
                       lambda: old_client.stat("/file"),
                       lambda: quorumfs.FileSystem(cluster.config_path, OLD_CLIENT)]:
-        with pytest.raises(OSError, match="the cluster has feature version 2") as refusal:
+        with pytest.raises(OSError, match=f"has feature version {MAX_VERSION}") as refusal:
             operation()
         assert refusal.value.errno == errno.EPROTO
     assert cluster.run_command("get", "/log", "-").stdout == "before"
@@ -142,13 +143,14 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
         config_path = get_node_config(cluster, index)
         set_max_version(config_path, 1)
         assert "unsupported_version" in get_error(cluster, "node", "--config", config_path)
-        set_max_version(config_path, 3)
-        assert "expected 1 to 2, actual 3" in get_error(cluster, "node", "--config", config_path)
-        set_max_version(config_path, 2)
+        set_max_version(config_path, MAX_VERSION + 1)
+        assert (f"expected 1 to {MAX_VERSION}, actual {MAX_VERSION + 1}"
+                in get_error(cluster, "node", "--config", config_path))
+        set_max_version(config_path, MAX_VERSION)
 
     cluster.start()
     cluster.run_command("admin", "restore", backup_path, "--yes")
-    wait_until(lambda: get_versions(cluster) == (2, {2}))
+    wait_until(lambda: get_versions(cluster) == (MAX_VERSION, {MAX_VERSION}))
     assert cluster.run_command("get", "/file", "-").stdout == "data"
     cluster.run_command(*FINALIZE)
 
@@ -163,7 +165,8 @@ def test_older_mount_fails_its_calls_warns_once_and_can_be_stopped(shared_cluste
     # A pipe bounds the output of a mount that logs in a loop.
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as mount:
         try:
-            assert any("unusable" in line and "feature version 2" in line for line in mount.stderr)
+            assert any("unusable" in line and f"feature version {MAX_VERSION}" in line
+                       for line in mount.stderr)
             listing = subprocess.Popen(["ls", mount_point], stderr=subprocess.PIPE, text=True)
             assert os.strerror(errno.EPROTO) in listing.communicate(timeout=15)[1]
             mount.terminate()
@@ -175,12 +178,12 @@ def test_older_mount_fails_its_calls_warns_once_and_can_be_stopped(shared_cluste
 
 
 def test_new_cluster_has_the_newest_version(shared_cluster, tmp_path):
-    wait_until(lambda: get_versions(shared_cluster) == (2, {2}))
+    wait_until(lambda: get_versions(shared_cluster) == (MAX_VERSION, {MAX_VERSION}))
     assert shared_cluster.get_report("admin", "upgrade", "status")["is_finalized"]
     release = run_quorumfs("--version").stdout.split()[1]
     status = shared_cluster.run_command("status").stdout
-    assert "feature version 2" in status
-    assert status.count(f"{release}/1-2") == shared_cluster.node_count
+    assert f"feature version {MAX_VERSION}" in status
+    assert status.count(f"{release}/1-{MAX_VERSION}") == shared_cluster.node_count
 
     config_path = tmp_path / "client.toml"
     config_path.write_text(shared_cluster.config_path.read_text().replace("node.key", "client.key"))

@@ -26,6 +26,7 @@ DEPOSITION_COUNT = 5
 SHARD_COUNT = 14
 VOTER_COUNT = 9
 MAX_PARTITION_COUNT = 16
+MAX_FEATURE_VERSION = 3
 # An epoch closes in this time.
 ABSENCE_SECONDS = 10
 # More than the losses that a segment tolerates.
@@ -133,13 +134,14 @@ class FaultInjector:
         """A repetition skips the downgrade, which the finalization has made impossible."""
         nodes = self._random.sample(self._nodes, len(self._nodes))
         for index in range(0, len(nodes), MAX_MASKED_NODE_COUNT):
-            self._restart_with_version(nodes[index:index + MAX_MASKED_NODE_COUNT], 2)
+            self._restart_with_version(nodes[index:index + MAX_MASKED_NODE_COUNT],
+                                       MAX_FEATURE_VERSION)
         self._cluster.stop_load()
-        self._cluster.set_client_version(2)
+        self._cluster.set_client_version(MAX_FEATURE_VERSION)
         self._restart_clients(self._clients[::2])
         if self._cluster.get_status()["cluster_version"] == 1:
             nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
-            for version in (1, 2):
+            for version in (1, MAX_FEATURE_VERSION):
                 self._restart_with_version(nodes, version)
         self._restart_clients(self._clients[1::2])
         nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)

@@ -241,7 +241,7 @@ TEST_F(UnfinalizedVolumeTest, VolumesAreRefusedUntilTheFinalizationCountsTheOldF
   // A node of version 1 ends the process if it meets a command of version 2.
   for (int index = 0; index < cluster.get_node_count(); ++index) {
     cluster.crash_node(index);
-    cluster.set_max_feature_version(index, 2);
+    cluster.set_max_feature_version(index, kMaxFeatureVersion);
     get_value(cluster.start_node(index));
     simulator.run_for(1s);
     EXPECT_TRUE(is_error(run_task(client->mutate_inode(request)), ErrorCode::kNotSupported));
