@@ -102,6 +102,8 @@ struct InodeTemplate {
   uint64_t device_number = 0;
   // Client::create_file() then calls WriterRegistry::add_writer(), if the result needs that.
   bool registers_writer = false;
+  // As SetIdBits::kClear, if an existing file is truncated or recreated.
+  bool clears_set_id_bits = false;
 };
 
 // What Client::create_file() does if the name exists.
@@ -150,7 +152,8 @@ struct AttributeChanges {
 inline constexpr uint64_t kAppendOffset = UINT64_MAX;
 
 // Whether a write clears the setuid and setgid bits, as that of an unprivileged user must.
-enum class SetIdBits { kKeep, kClear };
+// kClear keeps a setgid bit without group execution, and kClearAsNonMember does not.
+enum class SetIdBits { kKeep, kClear, kClearAsNonMember };
 
 struct WriteResult {
   // The file offset of the first byte.
@@ -166,6 +169,7 @@ struct AllocationMode {
   // The range becomes a hole.
   bool clears_range = false;
   bool clears_set_id_bits = false;
+  bool clears_set_group_id_bit = false;
 };
 
 enum class ExtendedAttributeMode { kCreateOrReplace, kCreate, kReplace };
