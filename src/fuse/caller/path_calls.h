@@ -25,12 +25,6 @@ inline std::optional<uint32_t> find_rename_flags(const SystemCall& call) {
   return std::nullopt;
 }
 
-inline bool is_status_by_descriptor(const SystemCall& call) {
-  return call.number == SYS_fstat ||
-         (call.number == SYS_newfstatat && (call.arguments[3] & AT_EMPTY_PATH) != 0) ||
-         (call.number == SYS_statx && (call.arguments[2] & AT_EMPTY_PATH) != 0);
-}
-
 inline bool is_owner_change_by_descriptor(const SystemCall& call) {
   // An id of -1 stays unchanged.
   return call.number == SYS_fchown &&

@@ -133,6 +133,7 @@ Task<void> AttributeRefresher::raise_size(MountNode& node) {
   while (!co_await notification.join(loop_.get_time() + kPageLockTimeout)) {
     if (node.mapping.accesses.may_have_pages({size - 1, size})) break;
   }
+  attributes.confirm_min_size(size);
 }
 
 Task<bool> AttributeRefresher::wait_for_size_raises(const MountNode& node) {
@@ -274,10 +275,7 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   }
   co_await wait_for_size_raises(node);
   // A larger size must not expose the zeros after the old end of the file.
-  const RangeSet zeroed_ranges =
-      node.mapping.accesses.find_zeroed_ranges(node.kernel_attributes.get_expected_size());
-  std::ignore = co_await context_.page_invalidator.invalidate_ranges(
-      node.node_id, node.mapping.accesses, zeroed_ranges);
+  co_await drop_zeroed_pages(node, node.kernel_attributes.get_expected_size());
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
   if (node.writes.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
@@ -292,6 +290,9 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
     result = co_await attempt_refresh(*refresh);
   }
   if (result) {
+    // The kernel can have read or written a page again before it had the size.
+    node.kernel_attributes.confirm_min_size(refresh->sent_status.st_size);
+    co_await drop_zeroed_pages(node, refresh->sent_status.st_size);
     node.kernel_attributes.confirm_changes(change_count);
     node.kernel_attributes.confirm_size(size_sequence_number);
     if (node.writer_count == 0) {
@@ -302,10 +303,18 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   } else if (result.error().code != ErrorCode::kUnavailable) {
     failure_log_.record_failure({.inode_id = node.handle.inode_id}, result.error());
     result.error().code = ErrorCode::kNotSupported;
+    // Ordinary replies then pass the size.
+    node.kernel_attributes.confirm_min_size(UINT64_MAX);
   }
   refreshes_.erase(node.node_id);
   refresh->result = std::move(result);
   refresh->progressed.notify_all();
+}
+
+Task<void> AttributeRefresher::drop_zeroed_pages(MountNode& node, uint64_t size) {
+  PageAccessQueue& accesses = node.mapping.accesses;
+  std::ignore = co_await context_.page_invalidator.invalidate_ranges(
+      node.node_id, accesses, accesses.find_zeroed_ranges(size));
 }
 
 Task<Result<void>> AttributeRefresher::attempt_refresh(Refresh& refresh) {

@@ -111,6 +111,7 @@ class AttributeRefresher {
   Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
+  Task<void> drop_zeroed_pages(MountNode& node, uint64_t size);
   Task<Result<void>> attempt_refresh(Refresh& refresh);
   void reply_with_directory(fuse_req_t request, FileHandle handle);
   void reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id, uint32_t opcode);

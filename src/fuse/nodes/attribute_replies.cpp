@@ -64,6 +64,14 @@ void evict_cached_acls(MountContext& context, MountNode& node, const FileAttribu
   }
 }
 
+// Returns a time such that `attributes` include all writes that had been answered before it.
+TimePoint find_complete_time(const MountNode& node, const FileAttributes& attributes,
+                             TimePoint request_time) {
+  if (node.kernel_attributes.lacks_buffered_commit(attributes, request_time)) return {};
+  const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock();
+  return buffer ? std::min(request_time, buffer->get_oldest_write_time()) : request_time;
+}
+
 }  // namespace
 
 void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
@@ -96,8 +104,15 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
       previous.mode != 0 && !previous.has_same_acls(attributes)) {
     evict_cached_acls(context, node, attributes);
   }
-  node.kernel_attributes.record_attributes(attributes, request_time, context.get_time());
-  const FileAttributes& latest = node.kernel_attributes.get_latest();
+  KernelAttributes& kernel_attributes = node.kernel_attributes;
+  const TimePoint complete_time = find_complete_time(node, attributes, request_time);
+  const uint64_t old_size = kernel_attributes.get_expected_size();
+  kernel_attributes.record_attributes(attributes, complete_time, context.get_time());
+  const uint64_t size = kernel_attributes.get_expected_size();
+  if (size < old_size && node.mapping.may_have_cached_pages)
+    context.open_file_updater.record_kernel_size(node, size);
+  FileAttributes latest = kernel_attributes.get_latest();
+  if (complete_time < request_time) latest.size = size;
   node.mode = latest.mode;
   node.is_buffered = latest.is_buffered;
   // A directory's `lease_expiry` is valid only for the request that got it.
@@ -186,20 +201,30 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
   }
 }
 
-void remember_lookup(const KernelRequest& request, MountNode& node) {
-  const MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_caller().pid;
+Task<SystemCall> read_reusing_call(const KernelRequest& request, const FileAttributes& attributes) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.find_node(attributes.handle);
   // With a timeout, no getattr follows.
-  if (S_ISDIR(node.mode) || context.options.attribute_timeout > 0s) return;
-  node.dentry.recent_lookup = {thread_id, context.get_time()};
+  if (attributes.is_directory() || context.options.attribute_timeout > 0s ||
+      (node && node->open_count > 0 && !node->mapping.has_final_pages)) {
+    co_return SystemCall{};
+  }
+  co_return co_await context.caller_inspector.read_system_call(request.get_caller().pid);
 }
 
-bool take_recent_lookup(const KernelRequest& request, MountNode& node) {
-  if (!node.dentry.recent_lookup ||
-      node.dentry.recent_lookup->thread_id != request.get_caller().pid)
-    return false;
-  const TimePoint lookup_time = std::exchange(node.dentry.recent_lookup, std::nullopt)->time;
-  return request.get_context().get_time() - lookup_time <= kRecentLookupLifetime;
+void remember_lookup(MountNode& node, const SystemCall& call, TimePoint now) {
+  // The other numbers do not distinguish one call from the next.
+  if (call.number >= 0) node.dentry.recent_lookup = {call, now};
+}
+
+Task<bool> take_recent_lookup(const KernelRequest& request, MountNode& node) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  std::optional<DentryState::RecentLookup>& recent_lookup = node.dentry.recent_lookup;
+  if (!recent_lookup || recent_lookup->call.thread_id != thread_id) co_return false;
+  const DentryState::RecentLookup lookup = *std::exchange(recent_lookup, std::nullopt);
+  if (context.get_time() - lookup.time > kRecentLookupLifetime) co_return false;
+  co_return co_await context.caller_inspector.read_system_call(thread_id) == lookup.call;
 }
 
 Result<void> check_attribute_namespace(const std::string& name) {

@@ -10,7 +10,8 @@ namespace quorumfs {
 struct stat to_stat(const FileAttributes& attributes);
 
 // Records `attributes`, which were requested at `request_time` or later. Returns those to pass to
-// the kernel, which are newer if the result of a later request has overtaken them.
+// the kernel, which are newer if the result of a later request has overtaken them. Their size
+// includes the buffered writes that `attributes` lack. Every reply takes its attributes from here.
 FileAttributes record_attributes(MountContext& context, MountNode& node,
                                  const FileAttributes& attributes, TimePoint request_time);
 
@@ -40,10 +41,11 @@ Task<void> wait_until_reply_applied(MountContext& context, const MountNode& node
                                     TimePoint reply_time);
 
 // The kernel follows nearly every lookup of a file with a getattr in the same system call. These
-// two let that getattr be answered without a metadata request. Call the first before the reply,
-// and not for the lookup of an open file, whose next getattr may be that of a later fstat(2).
-void remember_lookup(const KernelRequest& request, MountNode& node);
-bool take_recent_lookup(const KernelRequest& request, MountNode& node);
+// let that getattr, and none of another call, be answered without a metadata request.
+// The first returns the call of a lookup, or an unknown one if its result cannot be reused.
+Task<SystemCall> read_reusing_call(const KernelRequest& request, const FileAttributes& attributes);
+void remember_lookup(MountNode& node, const SystemCall& call, TimePoint now);
+Task<bool> take_recent_lookup(const KernelRequest& request, MountNode& node);
 
 // Errors: kNotSupported unless extended attributes like `name` are stored.
 Result<void> check_attribute_namespace(const std::string& name);

@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "common/ids.h"
+#include "fuse/caller/caller_inspector.h"
 #include "io/runtime/sync.h"
 
 namespace quorumfs {
@@ -34,9 +35,7 @@ struct EntryKey {
 struct DentryState {
   // A lookup whose result can answer the getattr that follows it in the same system call.
   struct RecentLookup {
-    auto get_state_fields() { return std::tie(thread_id, time); }
-
-    pid_t thread_id = 0;
+    SystemCall call;
     TimePoint time;
   };
 

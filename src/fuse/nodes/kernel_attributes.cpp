@@ -28,6 +28,7 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
   const uint64_t old_size =
       std::exchange(expected_size_, std::max(attributes.size, written_end_offset));
   if (expected_size_ < old_size) {
+    min_size_ = std::min(min_size_, expected_size_);
     constexpr Duration kMaxWriteDuration = 10s;
     if (now >= truncation_overlap_end_time_) size_before_truncation_ = 0;
     size_before_truncation_ = std::max(size_before_truncation_, old_size);
@@ -54,15 +55,47 @@ bool KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   }
   if (write_replies_.size() < kMaxWriteReplyCount) write_replies_.push_back({now, end_offset});
   write_replies_.back().time = now;
+  if (may_keep_size) record_change();
   expected_size_ = std::max(expected_size_, end_offset);
   last_write_end_offset_ = end_offset;
   if (!may_keep_size) {
     possible_sizes_.raise_sizes(end_offset);
+    confirm_min_size(end_offset);
     return true;
   }
   add_possible_size(end_offset);
-  record_change();
   return false;
+}
+
+void KernelAttributes::record_buffered_commit(const WriteResult& result, TimePoint now) {
+  buffered_commit_ = result;
+  buffered_commit_time_ = now;
+}
+
+bool KernelAttributes::lacks_buffered_commit(const FileAttributes& attributes,
+                                             TimePoint request_time) const {
+  // A restore can undo the commit, so the version alone does not decide.
+  return request_time <= buffered_commit_time_ && attributes.version < buffered_commit_.version;
+}
+
+void KernelAttributes::record_end_of_file(uint64_t size) {
+  add_possible_size(size);
+  if (size >= expected_size_) return;
+  record_change();
+  min_size_ = std::min(min_size_, size);
+}
+
+void KernelAttributes::record_change() {
+  min_size_ = get_min_size();
+  ++change_count_;
+}
+
+void KernelAttributes::confirm_min_size(uint64_t size) {
+  min_size_ = std::max(min_size_, std::min(size, expected_size_));
+}
+
+uint64_t KernelAttributes::get_min_size() const {
+  return is_confirmed(change_count_) ? expected_size_ : std::min(min_size_, expected_size_);
 }
 
 void KernelAttributes::remove_replaced_sizes() {
@@ -77,6 +110,7 @@ void KernelAttributes::reset_possible_sizes() {
   truncation_overlap_end_time_ = {};
   possible_sizes_.remove_sizes(possible_sizes_.get_sequence_number());
   add_possible_size(latest_.size);
+  confirm_min_size(latest_.size);
 }
 
 void KernelAttributes::record_unconditional_reply(pid_t thread_id, TimePoint now) {

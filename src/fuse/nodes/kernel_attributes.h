@@ -32,6 +32,14 @@ class KernelAttributes {
   // Records a reply after which the kernel raises its size to `end_offset`.
   // Returns false if it may not, which counts as a change.
   bool record_write(uint64_t end_offset, TimePoint now);
+  // Records the acknowledgement of buffered writes, whose replies came earlier.
+  void record_buffered_commit(const WriteResult& result, TimePoint now);
+  // Returns whether `attributes`, which were requested at `request_time`, precede such a commit.
+  bool lacks_buffered_commit(const FileAttributes& attributes, TimePoint request_time) const;
+  // Records a short page read, after which the kernel may reduce its size to `size`.
+  void record_end_of_file(uint64_t size);
+  // The kernel has stored at least `size`.
+  void confirm_min_size(uint64_t size);
   void record_unconditional_reply(pid_t thread_id, TimePoint now);
   // Records a request under the inode's lock, which the caller of such a reply held until it had
   // applied it.
@@ -43,7 +51,7 @@ class KernelAttributes {
   void remove_replaced_sizes();
   // Records a reply whose size the kernel stores under the inode's lock.
   void reset_possible_sizes();
-  void record_change() { ++change_count_; }
+  void record_change();
   void confirm_changes(uint64_t change_count);
   // The kernel has stored `link_count` or a later one, or does so before it releases the inode's
   // lock.
@@ -53,6 +61,9 @@ class KernelAttributes {
   const FileAttributes& get_latest() const { return latest_; }
   // The size of get_latest(), raised by the writes that it may lack.
   uint64_t get_expected_size() const { return expected_size_; }
+  // A lower bound of the kernel's size, once it has applied the replies to this mount's own calls.
+  uint64_t get_min_size() const;
+  const WriteResult& get_buffered_commit() const { return buffered_commit_; }
   // A lower bound of the kernel's link count after the recorded removals.
   uint32_t get_min_link_count() const { return min_link_count_; }
   uint64_t get_change_count() const { return change_count_; }
@@ -66,7 +77,7 @@ class KernelAttributes {
     return std::tie(latest_, request_time_, response_time_, expected_size_, write_replies_,
                     size_before_truncation_, truncation_overlap_end_time_, possible_sizes_,
                     replaced_sequence_number_, last_write_end_offset_, min_link_count_,
-                    change_count_, confirmed_count_, unconditional_reply_, owner_ids_);
+                    change_count_, confirmed_count_, unconditional_reply_, owner_ids_, min_size_);
   }
 
  private:
@@ -97,6 +108,11 @@ class KernelAttributes {
   std::optional<UnconditionalReply> unconditional_reply_;
   // Since the last unconditional reply.
   absl::InlinedVector<uid_t, 2> owner_ids_;
+  // Valid while a change is not confirmed.
+  uint64_t min_size_ = UINT64_MAX;
+  // The last one. A takeover waits for all buffered writes and all queries.
+  WriteResult buffered_commit_;
+  TimePoint buffered_commit_time_;
 };
 
 }  // namespace quorumfs

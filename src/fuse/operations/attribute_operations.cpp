@@ -54,12 +54,8 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
     if (context.options.attribute_timeout == 0s && has_latest_size())
       co_return node.kernel_attributes.get_latest();
   }
-  // The lookup of an open with O_PATH has no getattr of its own.
-  if (take_recent_lookup(request, node) &&
-      !is_status_by_descriptor(co_await context.caller_inspector.read_system_call(thread_id)) &&
-      has_latest_size()) {
+  if (co_await take_recent_lookup(request, node) && has_latest_size())
     co_return node.kernel_attributes.get_latest();
-  }
   // The kernel only needs the set-id bits, which the partition clears itself.
   if (request.get_caller().uid == 0 && node.writer_count > 0 &&
       context.options.attribute_timeout == 0s &&
@@ -174,6 +170,8 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   }
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await change);
   record_attributes(context, *node, attributes, request_time);
+  // The truncation would have discarded the lost writes too.
+  if (changes.size == 0) context.unreported_write_errors.erase(node->handle);
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
   // The kernel keeps the truncated pages if a later change has restored its size.
   if (changes.size && node->kernel_attributes.get_latest().size != *changes.size) {

@@ -137,6 +137,9 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     co_await wait_for_buffered_writes(*node);
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context.client.look_up_entry(directory_id, name));
   }
+  SystemCall call;
+  if (context.get_time() - request_time >= kMinRequestDuration)
+    call = co_await read_reusing_call(request, attributes);
   if (node && node->dentry.link_removal) {
     QFS_CO_RETURN_IF_ERROR(co_await restore_link_count(request, node, {parent, name}));
     co_await wait_for_link_removal(context, node);
@@ -156,10 +159,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   node = context.nodes.get_node(entry.ino);
   node->dentry.recent_lookup.reset();
-  if ((node->open_count == 0 || node->mapping.has_final_pages) &&
-      context.get_time() - request_time >= kMinRequestDuration) {
-    remember_lookup(request, *node);
-  }
+  remember_lookup(*node, call, context.get_time());
   co_return send_entry(request, entry);
 }
 

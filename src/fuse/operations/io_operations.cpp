@@ -11,6 +11,7 @@
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/direct_read.h"
 #include "fuse/writes/request_gathering.h"
+#include "fuse/writes/write_acknowledgement.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -29,6 +30,26 @@ Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle,
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   co_await wait_for_buffered_writes(*node);
   co_return co_await context.client.read_file(node->handle, offset, length);
+}
+
+void record_page_read(MountContext& context, MountNode& node, uint64_t offset, uint64_t length,
+                      std::string_view data) {
+  const uint64_t end_offset = offset + data.size();
+  const uint64_t min_size = node.kernel_attributes.get_min_size();
+  const Range beyond_size{std::clamp(min_size, offset, end_offset), end_offset};
+  node.mapping.accesses.record_bytes_beyond_size(beyond_size);
+  if (node.writer_count > 0) {
+    node.mapping.shared_pages.record_page_read(offset, length, data, min_size);
+    context.page_writer.get_page_copies().add_pages(node.handle, offset, data);
+    // Until the kernel reads them again, a store of a zero to those bytes is not recognized.
+    if (beyond_size.get_length() > 0)
+      context.open_file_updater.start_invalidation(node.handle, beyond_size);
+  }
+  // The kernel takes a short read for the end of the file.
+  if (data.size() < length) {
+    node.kernel_attributes.record_end_of_file(end_offset);
+    node.mapping.accesses.record_end_of_file(end_offset);
+  }
 }
 
 KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t length,
@@ -63,13 +84,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   co_await page_read.wait_for_predecessors();
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
-  if (node->writer_count > 0)
-    node->mapping.shared_pages.record_contents(offset, length, data.get_view());
-  // The kernel takes a short read for the end of the file.
-  if (data.size() < length) {
-    node->kernel_attributes.add_possible_size(offset + data.size());
-    node->mapping.accesses.record_end_of_file(offset + data.size());
-  }
+  record_page_read(context, *node, offset, length, data.get_view());
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
@@ -130,9 +145,7 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   }
   if (!file.node->write_buffer.expired()) co_await wait_for_buffered_writes(*file.node);
   // A write after dropped ones would leave a hole.
-  if (file.write_buffer && file.write_buffer->has_failed()) {
-    QFS_CO_RETURN_IF_ERROR(co_await file.write_buffer->flush_writes());
-  }
+  QFS_CO_RETURN_IF_ERROR(check_buffered_writes(context.open_files.at(write.open_handle)));
   while (true) {
     const TimePoint start_time = context.get_time();
     const size_t part_length = std::min(write.data.size(), sizer.get_part_length());
@@ -352,34 +365,24 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
   co_return co_await reply_to_write(request, write, length);
 }
 
-void record_page_write_error(MountContext& context, const MountNode& node, const Error& error) {
-  for (auto& [open_handle, file] : context.open_files) {
-    if (file.node.get() == &node) file.page_write_error = error;
-  }
-}
-
 // The kernel writes the pages of a shared mapping through any handle of the file.
 KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
-  request.set_write_origin(context.open_files.at(write.open_handle).origin);
+  const RequestOrigin origin = context.open_files.at(write.open_handle).origin;
+  request.set_write_origin(origin);
   const Range pages{write.offset, write.offset + write.data.size()};
   const PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite,
                                        pages);
-  node->mapping.accesses.record_end_of_file(pages.end);
-  co_await wait_for_buffered_writes(*node);
+  context.open_file_updater.record_kernel_size(*node, pages.end);
   const PageWriter::Target target{node->handle, node->mapping.shared_pages,
-                                  context.open_files.at(write.open_handle).process_session_id};
+                                  context.open_files.at(write.open_handle).process_session_id,
+                                  context.open_file_updater.make_store_order_check(*node, pages)};
+  co_await wait_for_buffered_writes(*node);
   const Result<void> result =
       co_await context.page_writer.write_pages(target, write.offset, write.data);
-  if (!result) {
-    // The kernel keeps the discarded stores in its pages, and marks those as clean.
-    if (has_error(result, ErrorCode::kConflict)) {
-      context.open_file_updater.start_invalidation(node->handle, pages);
-    }
-    record_page_write_error(context, *node, result.error());
-    co_return Failure(result.error());
-  }
+  // The kernel would pass an error to the next read, write or close by any process.
+  if (!result) record_lost_pages(context, *node, origin, pages, result.error());
   fuse_reply_write(request.get_raw_request(), write.data.size());
   co_return Result<void>{};
 }
@@ -452,12 +455,7 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
 }
 
 KernelRequest::Handler handle_fsync(KernelRequest& request, fuse_ino_t, int, fuse_file_info file) {
-  const OpenFile open_file = request.get_context().open_files.at(file.fh);
-  // The kernel reports lost pages only once, although they stay lost.
-  if (open_file.page_write_error) co_return Failure(*open_file.page_write_error);
-  const std::shared_ptr<WriteBuffer> buffer =
-      open_file.write_buffer ? open_file.write_buffer : open_file.node->write_buffer.lock();
-  if (buffer) QFS_CO_RETURN_IF_ERROR(co_await buffer->flush_writes());
+  QFS_CO_RETURN_IF_ERROR(co_await synchronize_open_file(request.get_context(), file.fh));
   co_return request.reply_success();
 }
 

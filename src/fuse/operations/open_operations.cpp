@@ -5,6 +5,7 @@
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/direct_read.h"
+#include "fuse/writes/write_acknowledgement.h"
 
 namespace quorumfs {
 namespace {
@@ -63,6 +64,7 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) {
+    open_file.is_writable = true;
     ++node->writer_count;
     context.client.prepare_for_writes();
   }
@@ -259,15 +261,9 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   const OpenFile open_file = context.open_files.at(file.fh);
   const PendingUnlocks::Unlock unlock(context.pending_unlocks, open_file.node->handle.inode_id,
                                       file.lock_owner);
-  Result<void> result;
-  if (open_file.write_buffer) result = co_await open_file.write_buffer->flush_writes();
+  Result<void> result = co_await flush_open_file(context, file.fh);
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
-  // The kernel reports a conflict to only one close, which can be that of this mount's own update.
-  if (const std::optional<Error>& error = open_file.page_write_error;
-      error && error->code == ErrorCode::kConflict && open_file.process_session_id) {
-    co_return Failure(*error);
-  }
   co_return request.reply_success();
 }
 
@@ -300,6 +296,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
       open_file.node->mapping.shared_pages.clear_contents();
+      context.page_writer.get_page_copies().remove_file(open_file.node->handle);
       context.writable_mapping_node_ids.erase(open_file.node->node_id);
     }
     context.last_mutation_time = context.get_time();
@@ -369,10 +366,7 @@ std::shared_ptr<WriteBuffer> acquire_write_buffer(MountContext& context, MountNo
   if (buffer && !buffer->has_failed()) return buffer;
   node.write_buffer = buffer = std::make_shared<WriteBuffer>(
       context.client, context.options, context.write_buffer_memory, node.handle,
-      [&context, origin, handle = node.handle](const Error& error) {
-        context.client.get_writer_registry().record_failed_write(handle);
-        context.failed_write_log.record_failure(origin, error);
-      });
+      std::bind_front(handle_buffered_commit, std::ref(context), node.node_id, origin));
   if (node.kernel_attributes.get_latest().is_write_once) buffer->enable_commit_delay();
   return buffer;
 }

@@ -40,13 +40,17 @@ struct OpenFileUpdater::FileState {
   RangeSet changed_ranges;
   // The last update dropped only notified ranges, so the pages can be older than `attributes`.
   bool is_partially_updated = false;
+  // Of the session in which the file was last registered.
+  uint64_t registration_id = 0;
   WaitQueue progressed;
 };
 
 class OpenFileUpdater::Watch final : public FileWatcher::Observer {
  public:
   Watch(OpenFileUpdater& updater, const FileAttributes& attributes)
-      : updater_(updater), file_(std::make_shared<FileState>(attributes)) {}
+      : updater_(updater), file_(std::make_shared<FileState>(attributes)) {
+    file_->registration_id = updater.get_registration_id(attributes.handle);
+  }
   Watch(const Watch&) = delete;
   ~Watch() override {
     file_->is_open = false;
@@ -58,11 +62,16 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   void record_change(Range range) { updater_.record_change(file_, range); }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
+    const FileHandle handle = file_->attributes.handle;
+    file_->registration_id = updater_.get_registration_id(handle);
     if (file_->is_partially_updated || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
       // A restore may have undone that version.
       if (file_->notified_attributes && file_->notified_attributes->version > state.version()) {
         file_->notified_attributes.reset();
+      }
+      if (const std::shared_ptr<MountNode> node = updater_.context_.nodes.find_node(handle)) {
+        node->mapping.accesses.record_outdated_pages({0, UINT64_MAX});
       }
       updater_.record_change(file_);
     }
@@ -171,6 +180,42 @@ void OpenFileUpdater::start_invalidation(FileHandle handle, Range range) {
   }
 }
 
+void OpenFileUpdater::start_page_removal(const MountNode& node, Range range) {
+  tasks_.spawn(remove_pages(context_.nodes.get_node(node.node_id), range));
+}
+
+Task<void> OpenFileUpdater::remove_pages(std::shared_ptr<MountNode> node, Range range) {
+  std::ignore = co_await context_.page_invalidator.invalidate_ranges(
+      node->node_id, node->mapping.accesses, RangeSet(range));
+}
+
+void OpenFileUpdater::record_kernel_size(MountNode& node, uint64_t size) {
+  node.mapping.accesses.record_end_of_file(size);
+  if (node.mapping.shared_pages.record_kernel_size(size))
+    start_invalidation(node.handle, {size, size + 1});
+}
+
+uint64_t OpenFileUpdater::get_registration_id(FileHandle handle) const {
+  return context_.client.get_session_set().get_registration_id(
+      get_inode_partition(handle.inode_id));
+}
+
+std::function<Task<Result<bool>>()> OpenFileUpdater::make_store_order_check(const MountNode& node,
+                                                                            Range pages) {
+  const auto watch = watches_.find(node.handle);
+  if (watch == watches_.end() || node.mapping.accesses.has_outdated_page(pages)) return nullptr;
+  return std::bind_front(&OpenFileUpdater::verify_registration, this, node.handle,
+                         watch->second.lock()->get_file().registration_id);
+}
+
+Task<Result<bool>> OpenFileUpdater::verify_registration(FileHandle handle,
+                                                        uint64_t registration_id) {
+  QFS_CO_ASSIGN_OR_RETURN(const proto::UpdateSessionResponse response,
+                          co_await context_.client.get_session_set().send_request(
+                              get_inode_partition(handle.inode_id), {}));
+  co_return response.status().registration_id() == registration_id;
+}
+
 void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range,
                                     bool needs_query) {
   if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
@@ -212,6 +257,8 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     co_await run_with_deadline(context_.page_invalidator.invalidate_ranges(
                                    node->node_id, node->mapping.accesses, RangeSet(range)),
                                context_.get_time() + kUpdatePollInterval);
+    if (node->mapping.accesses.may_have_pages(range))
+      node->mapping.accesses.record_outdated_pages(range);
     co_return;
   }
 }
@@ -240,20 +287,18 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
 Task<Result<FileAttributes>> OpenFileUpdater::load_attributes(const FileState& file,
                                                               bool needs_query) {
   const FileHandle handle = file.attributes.handle;
-  std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
   // A notification can lack any write of this mount, so it counts as requested before them.
   TimePoint request_time;
   FileAttributes attributes;
   if (needs_query || !file.notified_attributes) {
-    // So does a query beside buffered writes, because two mounts must not wait for each other's.
-    const std::shared_ptr<WriteBuffer> buffer = node ? node->write_buffer.lock() : nullptr;
-    if (!buffer || buffer->is_empty()) request_time = context_.get_time();
+    // It does not wait for buffered writes, because two mounts must not wait for each other's.
+    request_time = context_.get_time();
     QFS_CO_ASSIGN_OR_RETURN(attributes, co_await context_.client.get_attributes(handle));
-    node = context_.nodes.find_node(handle);
   } else {
     attributes = *file.notified_attributes;
   }
-  if (node) record_attributes(context_, *node, attributes, request_time);
+  if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle))
+    record_attributes(context_, *node, attributes, request_time);
   co_return attributes;
 }
 

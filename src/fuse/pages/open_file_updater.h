@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "fuse/nodes/node_table.h"
 #include "io/runtime/task_scope.h"
 
@@ -30,8 +32,15 @@ class OpenFileUpdater {
   // For an append that was committed as `version` beyond the kernel's size, because of changes that
   // can precede the watch.
   Task<void> update_after_append(const MountNode& node, uint64_t version, Deadline deadline);
-  // Makes the kernel drop the pages in `range`, without waiting for that.
+  // Makes the kernel drop the pages in `range` and store the current attributes, without waiting
+  // for that.
   void start_invalidation(FileHandle handle, Range range);
+  // Only drops the pages, for which it needs neither the cluster nor a watch.
+  void start_page_removal(const MountNode& node, Range range);
+  // The kernel has, or is about to get, a size that can be below the data of its cached pages.
+  void record_kernel_size(MountNode& node, uint64_t size);
+  // Returns PageWriter::Target::verify_store_order for a page write that has just arrived.
+  std::function<Task<Result<bool>>()> make_store_order_check(const MountNode& node, Range pages);
 
   // A watched file, for a process that takes the mount over.
   struct SavedWatch {
@@ -48,6 +57,10 @@ class OpenFileUpdater {
   struct FileState;
   class Watch;
 
+  Task<void> remove_pages(std::shared_ptr<MountNode> node, Range range);
+  uint64_t get_registration_id(FileHandle handle) const;
+  // Returns whether the leader has awaited this mount for every change since that registration.
+  Task<Result<bool>> verify_registration(FileHandle handle, uint64_t registration_id);
   void record_change(const std::shared_ptr<FileState>& file, Range range = {0, UINT64_MAX},
                      bool needs_query = true);
   // Sets `change_count` to the number of that change.

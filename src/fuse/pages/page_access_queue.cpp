@@ -28,6 +28,8 @@ PageAccessQueue::Access::Access(PageAccessQueue& queue, Kind kind, Range range)
   // The request proves that the kernel has written and dropped any earlier copy of these pages.
   queue.cached_pages_.remove(pages_);
   queue.zeroed_ranges_.remove(pages_);
+  queue.outdated_pages_.remove(pages_);
+  queue.failed_pages_.remove(pages_);
   for (Access* other : queue.accesses_) other->pending_pages_.remove(pages_);
   queue.progressed_.notify_all();
 }
@@ -75,6 +77,12 @@ bool PageAccessQueue::has_blocked_page_read() const {
 void PageAccessQueue::record_end_of_file(uint64_t offset) {
   zeroed_ranges_.add({offset, align_to_pages({offset, offset}).end});
 }
+
+void PageAccessQueue::record_outdated_pages(Range range) {
+  outdated_pages_.add(align_to_pages(range));
+}
+
+void PageAccessQueue::record_failed_pages(Range range) { failed_pages_.add(align_to_pages(range)); }
 
 RangeSet PageAccessQueue::find_zeroed_ranges(uint64_t size) const {
   return zeroed_ranges_.get_intersection({0, size}).get_intersection(cached_pages_);

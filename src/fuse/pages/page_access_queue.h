@@ -51,8 +51,20 @@ class PageAccessQueue {
 
   // Records that the kernel has zeroed a page from `offset` on, because the file ended there.
   void record_end_of_file(uint64_t offset);
+  // The same for `range`, which a page read has supplied although the kernel's size may be smaller.
+  void record_bytes_beyond_size(Range range) { zeroed_ranges_.add(range); }
   // Returns those offsets below `size` that are zeroed in a cached page.
   RangeSet find_zeroed_ranges(uint64_t size) const;
+  // Records that another client's change of `range` may be acknowledged before its pages are
+  // dropped.
+  void record_outdated_pages(Range range);
+  // Returns whether a store to a page in `range` can have followed such an acknowledgement.
+  bool has_outdated_page(Range range) const {
+    return !outdated_pages_.get_intersection(range).empty();
+  }
+  // Records that the pages in `range` have stores that the file lacks.
+  void record_failed_pages(Range range);
+  const RangeSet& get_failed_pages() const { return failed_pages_; }
   auto get_state_fields() { return std::tie(cached_pages_, zeroed_ranges_); }
 
  private:
@@ -62,6 +74,10 @@ class PageAccessQueue {
   WaitQueue progressed_;
   RangeSet cached_pages_;
   RangeSet zeroed_ranges_;
+  // After a takeover, the watch's registration fills it again.
+  RangeSet outdated_pages_;
+  // A takeover waits for their invalidation.
+  RangeSet failed_pages_;
 };
 
 }  // namespace quorumfs

@@ -23,6 +23,7 @@ Task<Result<FileAttributes>> run_truncation(MountContext& context, MountNode& no
   if (attributes && page && node.mapping.shared_pages.is_unchanged(rest, page->get_view())) {
     node.mapping.shared_pages.record_contents(rest.begin, rest.get_length(),
                                               page->get_view().substr(0, rest.get_length()));
+    node.mapping.shared_pages.record_truncation(size);
   }
   co_return attributes;
 }

@@ -1,5 +1,7 @@
 #include "fuse/pages/page_writer.h"
 
+#include <span>
+
 #include "client/overload_retry.h"
 #include "client/transient_error.h"
 #include "common/stripe_geometry.h"
@@ -14,23 +16,20 @@ namespace {
 
 // Bounds the repetitions while other clients keep rewriting a range with the same bytes.
 constexpr int kMaxMismatchCount = 100;
+constexpr size_t kMaxPageCopyBytes = 256 << 20;
 
-// Returns the parts of `range`, by page, that another client has changed. `data` is to be written
-// there, and `stored` is the cluster's data from the start of its first page.
-RangeSet find_conflicts(const SharedPages& pages, Range range, std::string_view data,
-                        std::string_view stored) {
-  RangeSet conflicts;
-  for (uint64_t page = get_page_begin(range.begin); page < range.end; page += getpagesize()) {
-    const Range piece{std::max(page, range.begin), std::min(page + getpagesize(), range.end)};
-    const std::string_view stored_page = stored.substr(0, getpagesize());
-    stored.remove_prefix(stored_page.size());
-    // An attempt with an unknown outcome can have stored the data.
-    const bool is_stored = page + stored_page.size() >= piece.end &&
-                           stored_page.substr(piece.begin - page, piece.get_length()) ==
-                               data.substr(piece.begin - range.begin, piece.get_length());
-    if (!is_stored && !pages.is_unchanged(piece, stored_page)) conflicts.add(piece);
+// Replaces the bytes of `data` that equal `original` by those of `stored`, which can be shorter.
+// Returns false if a changed byte has another new value in `stored`, or none.
+bool merge_bytes(std::span<char> data, std::string_view original, std::string_view stored) {
+  for (size_t index = 0; index < data.size(); ++index) {
+    if (data[index] == original[index]) {
+      if (index < stored.size()) data[index] = stored[index];
+    } else if (index >= stored.size() ||
+               (stored[index] != original[index] && stored[index] != data[index])) {
+      return false;
+    }
   }
-  return conflicts;
+  return true;
 }
 
 // Returns the parts of `extents` in `range`, which it shortens if they are too many for one commit.
@@ -49,7 +48,10 @@ std::vector<FileExtent> slice_extents(const std::vector<FileExtent>& extents, Ra
 }  // namespace
 
 PageWriter::PageWriter(Client& client, const MountOptions& options)
-    : client_(client), options_(options), in_flight_bytes_(kMaxStripeLength) {}
+    : client_(client),
+      options_(options),
+      in_flight_bytes_(kMaxStripeLength),
+      page_copies_(kMaxPageCopyBytes / getpagesize()) {}
 
 Task<Result<void>> PageWriter::write_pages(Target target, uint64_t offset, Buffer data) {
   constexpr size_t kPartLength = WriteSizer::kMinPartLength;
@@ -65,11 +67,49 @@ Task<Result<void>> PageWriter::write_pages(Target target, uint64_t offset, Buffe
       return write_part(request, {get_part_begin(index), get_part_begin(index + 1)});
     }));
   }
+  for (const Range range : request.conflicts) target.pages.remove_contents(range);
   if (request.conflicts.empty()) co_return Result<void>{};
   co_return make_error(ErrorCode::kConflict,
                        "another client has changed mapped pages, so the stores to {} bytes from "
                        "offset={} are discarded",
                        request.conflicts.get_total_length(), request.conflicts.begin()->begin);
+}
+
+PageWriter::Comparison PageWriter::compare_pages(const Request& request, Range range,
+                                                 std::string_view stored) const {
+  const Target& target = request.target;
+  const uint64_t stored_offset = get_page_begin(range.begin);
+  const uint64_t stored_end = stored_offset + stored.size();
+  const auto get_stored_bytes = [&](Range part) {
+    return stored.substr(std::min(part.begin, stored_end) - stored_offset, part.get_length());
+  };
+  Comparison result{.page_data = std::string(request.get_data(range).get_view())};
+  for (const Range part : target.pages.find_zeroable_bytes(range)) {
+    for (uint64_t offset = part.begin; offset < std::min(part.end, stored_end); ++offset) {
+      char& value = result.page_data[offset - range.begin];
+      if (value == '\0') value = stored[offset - stored_offset];
+    }
+  }
+  result.merged_data = result.page_data;
+  for (uint64_t page = stored_offset; page < range.end; page += getpagesize()) {
+    const Range piece{std::max(page, range.begin), std::min(page + getpagesize(), range.end)};
+    const std::span<char> data(&result.merged_data[piece.begin - range.begin], piece.get_length());
+    // An attempt with an unknown outcome can have stored the data.
+    if (get_stored_bytes(piece) == std::string_view(data.data(), data.size()) ||
+        target.pages.is_unchanged(piece, get_stored_bytes({page, page + getpagesize()}))) {
+      continue;
+    }
+    const std::optional<std::string> original =
+        target.pages.find_contents(page, page_copies_.find_page(target.handle, page));
+    if (!target.verify_store_order || !original ||
+        !merge_bytes(data, original->substr(piece.begin - page), get_stored_bytes(piece))) {
+      result.conflicts.add(piece);
+      continue;
+    }
+    result.merged_pieces.add(piece);
+    result.truncated_ranges.add({std::clamp(stored_end, piece.begin, piece.end), piece.end});
+  }
+  return result;
 }
 
 Task<Result<void>> PageWriter::write_part(Request& request, Range part) {
@@ -110,10 +150,14 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
   QFS_CO_ASSIGN_OR_RETURN(
       const Buffer stored,
       co_await client_.read_file(target.handle, read_offset, read_length, &extents));
-  const RangeSet conflicts = find_conflicts(
-      target.pages, compared_range, request.get_data(compared_range).get_view(), stored.get_view());
-  request.conflicts.add(conflicts);
-  remaining_ranges.remove(conflicts);
+  Comparison comparison = compare_pages(request, compared_range, stored.get_view());
+  if (!comparison.merged_pieces.empty()) {
+    QFS_CO_ASSIGN_OR_RETURN(const bool may_merge, co_await target.verify_store_order());
+    if (!may_merge) comparison.conflicts.add(comparison.merged_pieces);
+  }
+  request.conflicts.add(comparison.conflicts);
+  remaining_ranges.remove(comparison.conflicts);
+  remaining_ranges.remove(comparison.truncated_ranges);
   for (Range range : remaining_ranges.get_intersection(compared_range)) {
     if (target.process_session_id) {
       QFS_CO_RETURN_IF_ERROR(co_await verify_session_locks(client_, *target.process_session_id,
@@ -121,9 +165,13 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
     }
     const std::vector<FileExtent> expected_extents = slice_extents(extents, range);
     const WriteOptions options{.expected_extents = &expected_extents};
-    const Buffer data = request.get_data(range);
+    const auto get_slice = [&](std::string_view data) {
+      return data.substr(range.begin - compared_range.begin, range.get_length());
+    };
+    const Buffer data = Buffer::copy_from(get_slice(comparison.merged_data));
     QFS_CO_RETURN_IF_ERROR(co_await client_.write_file(target.handle, range.begin, data, options));
-    target.pages.record_page_write(range.begin, data.get_view());
+    target.pages.record_page_write(range.begin, get_slice(comparison.page_data));
+    page_copies_.add_pages(target.handle, range.begin, get_slice(comparison.page_data));
     remaining_ranges.remove(range);
   }
   co_return Result<void>{};

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "client/client.h"
 #include "fuse/mount_options.h"
+#include "fuse/pages/page_copy_cache.h"
 #include "fuse/pages/shared_pages.h"
 #include "io/runtime/sync.h"
 
@@ -13,8 +15,9 @@ namespace quorumfs {
 // discards those whose write fails. So the writes wait here until few enough are in flight to meet
 // their deadline, and a failed one is repeated.
 //
-// Invariant: a page is committed only over the bytes that it was read from. Each attempt reads the
-// stored pages, compares them with SharedPages, and commits only if their extents are the same.
+// Invariant: a commit changes only bytes that a program has stored, and that no other client has
+// changed since the page was read. Each attempt reads the stored pages, compares them with
+// SharedPages, and commits only if their extents are the same.
 class PageWriter {
  public:
   struct Target {
@@ -22,11 +25,19 @@ class PageWriter {
     SharedPages& pages;
     // If present, each attempt first verifies that session's locks on other files.
     std::optional<uint32_t> process_session_id;
+    // Returns whether all stores preceded the acknowledgement of the changes that their pages lack.
+    // Only then can a page be merged with those changes, because a store of an unchanged value is
+    // invisible. If it is null, no page is merged.
+    std::function<Task<Result<bool>>()> verify_store_order;
   };
 
   PageWriter(Client& client, const MountOptions& options);
 
-  // Errors: kConflict if another client has changed some of the pages; the others are written.
+  // Of the pages that can be merged.
+  PageCopyCache& get_page_copies() { return page_copies_; }
+
+  // Errors: kConflict if some pages cannot be merged with another client's changes; the others are
+  // written.
   // Those of Client::read_file() and Client::write_file(). Transient ones only after no page write
   // has succeeded until MountOptions::get_retry_deadline().
   Task<Result<void>> write_pages(Target target, uint64_t offset, Buffer data);
@@ -44,6 +55,20 @@ class PageWriter {
     RangeSet conflicts;
   };
 
+  // The result of comparing a range of a request with the cluster's pages.
+  struct Comparison {
+    // The request's data, without the zeros that the kernel has written.
+    std::string page_data;
+    // The same with other clients' changes.
+    std::string merged_data;
+    RangeSet merged_pieces;
+    RangeSet conflicts;
+    // The parts of `merged_pieces` beyond the end of the file.
+    RangeSet truncated_ranges;
+  };
+
+  // `stored` is the cluster's data from the start of the first page of `range`.
+  Comparison compare_pages(const Request& request, Range range, std::string_view stored) const;
   Task<Result<void>> write_part(Request& request, Range part);
   // Removes what it has written, and the conflicts that it has found, from `remaining_ranges`.
   Task<Result<void>> attempt_write(Request& request, RangeSet& remaining_ranges);
@@ -53,6 +78,7 @@ class PageWriter {
   Client& client_;
   const MountOptions& options_;
   Semaphore in_flight_bytes_;
+  PageCopyCache page_copies_;
   // The first transient failure since the last success, and the start of its attempt.
   std::optional<std::pair<Error, TimePoint>> first_failure_;
 };

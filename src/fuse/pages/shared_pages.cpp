@@ -79,7 +79,27 @@ void SharedPages::record_contents(uint64_t offset, uint64_t length, std::string_
   }
 }
 
+void SharedPages::record_page_read(uint64_t offset, uint64_t length, std::string_view data,
+                                   uint64_t min_size) {
+  record_contents(offset, length, data);
+  zeroable_bytes_.remove({offset, offset + length});
+  zeroable_bytes_.add(
+      RangeSet({offset, offset + data.size()}).get_intersection({min_size, UINT64_MAX}));
+}
+
+bool SharedPages::record_kernel_size(uint64_t size) {
+  const uint64_t page_begin = get_page_begin(size);
+  if (size == page_begin || !checksums_.contains(page_begin)) return false;
+  const auto copy = copies_.find(page_begin);
+  const Range range{size,
+                    page_begin + (copy == copies_.end() ? getpagesize() : copy->second.size())};
+  if (range.begin >= range.end || zeroable_bytes_.contains(range)) return false;
+  zeroable_bytes_.add(range);
+  return true;
+}
+
 void SharedPages::record_truncation(uint64_t size) {
+  zeroable_bytes_.remove({size, UINT64_MAX});
   const auto found = copies_.find(get_page_begin(size));
   if (found == copies_.end()) return;
   auto& [page_begin, copy] = *found;
@@ -87,9 +107,16 @@ void SharedPages::record_truncation(uint64_t size) {
   checksums_[page_begin] = compute_checksum(copy);
 }
 
+void SharedPages::remove_contents(Range range) {
+  const uint64_t begin = get_page_begin(range.begin);
+  copies_.erase(copies_.lower_bound(begin), copies_.lower_bound(range.end));
+  checksums_.erase(checksums_.lower_bound(begin), checksums_.lower_bound(range.end));
+}
+
 void SharedPages::clear_contents() {
   copies_.clear();
   checksums_.clear();
+  zeroable_bytes_ = {};
 }
 
 std::vector<Range> SharedPages::list_ranges_to_write(uint64_t offset, std::string_view data) const {
@@ -125,6 +152,14 @@ bool SharedPages::is_unchanged(Range range, std::string_view stored_page) const 
   return checksum != checksums_.end() && checksum->second == compute_checksum(stored_page);
 }
 
+std::optional<std::string> SharedPages::find_contents(uint64_t offset,
+                                                      std::string_view candidate) const {
+  if (const auto copy = copies_.find(offset); copy != copies_.end()) return pad_page(copy->second);
+  const auto checksum = checksums_.find(offset);
+  if (checksum == checksums_.end() || checksum->second != compute_checksum(candidate)) return {};
+  return pad_page(candidate);
+}
+
 void SharedPages::record_page_write(uint64_t offset, std::string_view data) {
   while (!data.empty()) {
     const uint64_t page_begin = get_page_begin(offset);
@@ -134,7 +169,7 @@ void SharedPages::record_page_write(uint64_t offset, std::string_view data) {
       std::string& copy = found->second;
       copy.resize(std::max(copy.size(), position + piece.size()));
       checksums_[page_begin] = compute_checksum(copy.replace(position, piece.size(), piece));
-    } else if (position == 0) {
+    } else if (position == 0 && checksums_.contains(page_begin)) {
       record_contents(page_begin, piece.size(), piece);
     }
     offset += piece.size();

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <tuple>
@@ -43,8 +44,15 @@ class SharedPages {
   // The kernel's pages in the `length` bytes at the page boundary `offset` now hold `data`,
   // followed by zeros.
   void record_contents(uint64_t offset, uint64_t length, std::string_view data);
+  // The same for a read of those pages. The kernel's size is at least `min_size`.
+  void record_page_read(uint64_t offset, uint64_t length, std::string_view data, uint64_t min_size);
+  // The kernel zeroes the rest of the page in which its file ends. Returns whether a size of `size`
+  // affects recorded bytes that were not known to be affected.
+  bool record_kernel_size(uint64_t size);
   // Shortens the copy, if any, of the page in which the file now ends.
   void record_truncation(uint64_t size);
+  // No later write of the pages that overlap `range` is accepted until the kernel reads them again.
+  void remove_contents(Range range);
   void clear_contents();
 
   // Returns the ranges of the file that a page write of `data` at `offset` must store.
@@ -52,11 +60,20 @@ class SharedPages {
   // Returns whether nobody else has changed `range`, which is within one page. `stored_page` is
   // that page in the cluster, and is short at the end of the file.
   bool is_unchanged(Range range, std::string_view stored_page) const;
+  // Returns the recorded contents of the page at `offset`, from its copy or from a `candidate`
+  // that has its checksum.
+  std::optional<std::string> find_contents(uint64_t offset, std::string_view candidate) const;
+  // Returns the bytes of `range` in which a zero need not come from a store.
+  RangeSet find_zeroable_bytes(Range range) const {
+    return zeroable_bytes_.get_intersection(range);
+  }
   // Records the commit of a part of list_ranges_to_write(), under a CopyPin.
   void record_page_write(uint64_t offset, std::string_view data);
   // Returns whether the page at `offset` has a checksum, but no copy.
   bool has_only_checksum(uint64_t offset) const;
-  auto get_state_fields() { return std::tie(locks_, boundaries_, copies_, checksums_); }
+  auto get_state_fields() {
+    return std::tie(locks_, boundaries_, copies_, checksums_, zeroable_bytes_);
+  }
 
  private:
   // Owner, begin and end of each lock, and of each unlock that has shortened or split one.
@@ -65,6 +82,8 @@ class SharedPages {
   // Both are keyed by the offset of the page. A short copy is followed by zeros.
   std::map<uint64_t, std::string> copies_;
   absl::btree_map<uint64_t, size_t> checksums_;
+  // The recorded bytes that the kernel may have zeroed, because they were beyond its size.
+  RangeSet zeroable_bytes_;
   std::list<Range> pinned_ranges_;
 };
 

@@ -20,12 +20,12 @@ constexpr size_t kMinUndelayedBytes = 1 << 20;
 }  // namespace
 
 WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory,
-                         FileHandle handle, std::function<void(const Error&)> failure_handler)
+                         FileHandle handle, ResultHandler result_handler)
     : client_(client),
       options_(options),
       memory_(memory),
       handle_(handle),
-      failure_handler_(std::move(failure_handler)),
+      result_handler_(std::move(result_handler)),
       scope_(client.get_runtime()) {}
 
 void WriteBuffer::Run::append_data(Buffer data) {
@@ -152,8 +152,8 @@ Task<void> WriteBuffer::commit_runs() {
     if (!result) {
       error_ = result.error();
       runs_.clear();
-      failure_handler_(*error_);
     }
+    result_handler_(result);
     ++committed_run_count_;
     progressed_.notify_all();
   }

@@ -17,9 +17,12 @@ namespace quorumfs {
 // MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
 class WriteBuffer {
  public:
-  // `memory` has one unit per byte that the mount's buffers may hold.
+  using ResultHandler = std::function<void(const Result<WriteResult>&)>;
+
+  // `memory` has one unit per byte that the mount's buffers may hold. `result_handler` gets the
+  // result of each commit.
   WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle,
-              std::function<void(const Error&)> failure_handler);
+              ResultHandler result_handler);
 
   // Waits while the limits on memory are reached. Errors: that of an earlier write.
   Task<Result<void>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
@@ -32,6 +35,10 @@ class WriteBuffer {
   void enable_commit_delay() { delays_commits_ = true; }
 
   bool is_empty() const { return runs_.empty(); }
+  // Returns when the oldest unacknowledged write was added, or kNoDeadline.
+  TimePoint get_oldest_write_time() const {
+    return runs_.empty() ? kNoDeadline : runs_.front().start_time;
+  }
   bool has_failed() const { return error_.has_value(); }
   const std::optional<Error>& get_error() const { return error_; }
   // For a new buffer that continues one of another process.
@@ -42,13 +49,17 @@ class WriteBuffer {
   // Adjacent writes, or successive appends.
   struct Run {
     Run(Runtime& runtime, uint64_t first_offset, SetIdBits bits)
-        : offset(first_offset), set_id_bits(bits), pipelined_attempt(runtime) {}
+        : offset(first_offset),
+          set_id_bits(bits),
+          start_time(runtime.get_time()),
+          pipelined_attempt(runtime) {}
 
     uint64_t get_next_offset() const { return offset == kAppendOffset ? offset : offset + length; }
     void append_data(Buffer data);
 
     const uint64_t offset;
     const SetIdBits set_id_bits;
+    const TimePoint start_time;
     // The data is its first `length` bytes.
     Buffer storage;
     size_t length = 0;
@@ -73,7 +84,7 @@ class WriteBuffer {
   const MountOptions& options_;
   Semaphore& memory_;
   const FileHandle handle_;
-  const std::function<void(const Error&)> failure_handler_;
+  const ResultHandler result_handler_;
   // The first is being committed.
   std::list<Run> runs_;
   WriteSizer sizer_{client_.get_runtime()};

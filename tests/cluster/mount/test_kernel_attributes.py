@@ -308,3 +308,12 @@ def test_directory_of_refreshes_is_unusable_by_other_processes(shared_directorie
             call()
         os.write(remote, b"y")
         assert path.stat().st_size == os.fstat(remote).st_size
+
+
+def test_lookup_of_an_open_with_o_path_answers_no_later_call(shared_directories):
+    local, remote = (directory / "file" for directory in shared_directories)
+    with open_descriptor(remote, os.O_WRONLY | os.O_CREAT) as writer:
+        for size in range(1, 50):
+            with open_descriptor(local, os.O_PATH) as descriptor:
+                os.write(writer, b"x")
+                assert os.stat(f"/proc/self/fd/{descriptor}").st_size == size

@@ -56,7 +56,7 @@ TEST_F(SettlementTest, AppendWhoseRequestIsLostIsRefused) {
 
 TEST_F(SettlementTest, BufferedAppendsApplyOnceThroughLongOutages) {
   Semaphore memory(1 << 20);
-  WriteBuffer buffer(*hard, mount_options, memory, file, [](const Error&) {});
+  WriteBuffer buffer(*hard, mount_options, memory, file, [](const Result<WriteResult>&) {});
   for (const bool are_requests_lost : {true, false}) {
     are_requests_lost ? block_requests_to_metadata("hard") : block_responses_from_metadata("hard");
     get_value(

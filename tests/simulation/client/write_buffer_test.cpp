@@ -27,7 +27,7 @@ class WriteBufferTest : public ClientFixture {
 
   Semaphore memory{64 << 20};
   MountOptions options;
-  WriteBuffer buffer{*first, options, memory, file, [](const Error&) {}};
+  WriteBuffer buffer{*first, options, memory, file, [](const Result<WriteResult>&) {}};
 };
 
 TEST_F(WriteBufferTest, AppendsApplyOnceAndInOrderAfterAShortOutage) {

@@ -1,0 +1,80 @@
+"""Which calls report the loss of buffered writes and of stores to mappings."""
+
+import errno
+import mmap
+import os
+
+import pytest
+
+from local_cluster import wait_until
+from mount_support import expect_errno, open_descriptor
+from test_file_watches import read_with_sendfile
+from test_kernel_cache_limits import get_errno
+from test_page_writes import pytestmark as needs_shared_mappings
+
+
+@pytest.fixture
+def full_volume(shared_cluster, shared_directories):
+    """Yield a buffered file with the contents "old", in a volume that refuses all writes."""
+    directory = shared_directories[0] / "volume"
+    volume_path = f"/{shared_directories[0].name}/volume"
+    shared_cluster.run_command("volume", "create", volume_path)
+    with open_descriptor(directory / "filler", os.O_WRONLY | os.O_CREAT) as filler:
+        os.write(filler, bytes(2 << 20))
+        os.setxattr(directory, "quorumfs.buffered", b"1")
+        (directory / "file").write_bytes(b"old")
+        shared_cluster.run_command("volume", "set", volume_path, "--bytes", "1M")
+        wait_until(lambda: get_errno(os.write, filler, b"x") == errno.EDQUOT)
+    return directory / "file"
+
+
+def lose_buffered_write(path):
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    os.write(descriptor, b"lost")
+    with expect_errno(errno.EDQUOT):
+        os.close(descriptor)
+
+
+def test_next_fsync_reports_a_loss_from_before_its_open(full_volume):
+    for flags in (os.O_RDWR, os.O_RDONLY):
+        lose_buffered_write(full_volume)
+        assert full_volume.read_bytes() == b"old"
+        with open_descriptor(full_volume, flags) as descriptor:
+            with expect_errno(errno.EDQUOT):
+                os.fsync(descriptor)
+            os.fsync(descriptor)
+    lose_buffered_write(full_volume)
+    with open_descriptor(full_volume, os.O_WRONLY | os.O_TRUNC) as descriptor:
+        os.fsync(descriptor)
+
+
+def test_unbuffered_descriptor_reports_the_loss_of_another_descriptor(
+    shared_cluster, shared_directories, full_volume
+):
+    descriptors = [os.open(full_volume, os.O_WRONLY | flag) for flag in (os.O_SYNC, os.O_DIRECT)]
+    lose_buffered_write(full_volume)
+    filler_path = full_volume.with_name("filler")
+    shared_cluster.run_command("volume", "set", f"/{shared_directories[0].name}/volume",
+                               "--bytes", "1G")
+    with open_descriptor(filler_path, os.O_WRONLY | os.O_APPEND) as filler:
+        wait_until(lambda: get_errno(os.write, filler, b"x") == 0)
+    for descriptor in descriptors:
+        for call in (lambda _: os.pwrite(descriptor, b"trailer", 7), os.fsync, os.close):
+            with expect_errno(errno.EDQUOT):
+                call(descriptor)
+    assert full_volume.read_bytes() == b"old"
+
+
+@needs_shared_mappings
+def test_refused_store_fails_no_reader_and_leaves_the_page_cache(full_volume):
+    with open_descriptor(full_volume, os.O_RDONLY) as reader:
+        writer = os.open(full_volume, os.O_RDWR)
+        with mmap.mmap(writer, 0) as mapping:
+            mapping[:] = b"new"
+            assert os.pread(reader, 3, 0) == b"old"
+            with expect_errno(errno.EDQUOT):
+                mapping.flush()
+            assert read_with_sendfile(reader) in (None, b"old")
+            assert mapping[:] == b"old"
+        with expect_errno(errno.EDQUOT):
+            os.close(writer)

@@ -1,0 +1,109 @@
+"""A page write commits the bytes that a program has stored, and keeps those of other clients."""
+
+import errno
+import mmap
+import os
+import random
+import time
+
+import pytest
+
+from conftest import run_cluster
+from mount_support import expect_errno, join_processes, open_descriptor, start_process
+from test_file_watches import LONG_TIMEOUT_SETTINGS
+from test_page_writes import map_file, pytestmark  # noqa: F401
+
+PAGE_SIZE = mmap.PAGESIZE
+
+
+@pytest.fixture(scope="module")
+def shared_cluster():
+    """No mount misses a change in this cluster, even on a loaded machine."""
+    with run_cluster(node_count=14, mount_count=2, settings=LONG_TIMEOUT_SETTINGS) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def paths(shared_directories):
+    return [directory / "file" for directory in shared_directories]
+
+
+@pytest.mark.parametrize("size", [100, 2 * PAGE_SIZE])
+def test_store_survives_a_write_to_other_bytes_of_its_page(paths, size):
+    paths[0].write_bytes(b"." * size)
+    with map_file(paths[0]) as (_, mapping), open_descriptor(paths[1], os.O_WRONLY) as writer:
+        mapping[0:3] = b"a.a"
+        os.pwrite(writer, b"b", 1)
+    assert paths[1].read_bytes() == b"aba".ljust(size, b".")
+
+
+def test_store_survives_a_truncation_of_other_bytes_of_its_page(paths):
+    paths[0].write_bytes(b"." * 2 * PAGE_SIZE)
+    with map_file(paths[0]) as (_, mapping):
+        mapping[:1] = b"a"
+        os.truncate(paths[1], 2)
+    assert paths[1].read_bytes() == b"a."
+
+
+def test_mappings_of_two_mounts_keep_each_others_bytes(paths):
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    with map_file(paths[0]) as (_, first), map_file(paths[1]) as (_, second):
+        first[0:4:2] = b"aa"
+        second[1:4:2] = b"bb"
+        first.flush()
+        second.flush()
+    assert paths[0].read_bytes() == b"abab".ljust(PAGE_SIZE, b"\0")
+
+
+def test_msync_keeps_the_concurrent_appends_of_another_mount(shared_directories):
+    records = [b"%07d\n" % index for index in range(400)]
+
+    def append_records(path):
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            for record in records:
+                os.write(descriptor, record)
+                time.sleep(random.choice([0, 0.002, 0.005]))
+
+    def update_header(name):
+        local, remote = (directory / name for directory in shared_directories)
+        local.write_bytes(bytes(8))
+        appender = start_process(append_records, remote)
+        counter = 0
+        with open_descriptor(local, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 8) as mapping:
+            while counter == 0 or appender.is_alive():
+                counter += 1
+                mapping[:] = b"%08d" % counter
+                mapping.flush()
+                time.sleep(random.choice([0, 0.0002, 0.002]))
+        join_processes(appender)
+        assert remote.read_bytes() == b"%08d" % counter + b"".join(records)
+
+    for name in ("first", "second"):
+        update_header(name)
+
+
+def test_zeros_are_stored_over_the_acknowledged_append_of_another_mount(paths):
+    paths[0].write_bytes(b"..")
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor, \
+            open_descriptor(paths[1], os.O_WRONLY | os.O_APPEND) as appender:
+        for size in range(4, 40, 2):
+            os.write(appender, b"bb")
+            with mmap.mmap(descriptor, size) as mapping:
+                assert mapping[-2:] == b"bb"
+                mapping[-2:] = bytes(2)
+                mapping.flush()
+    assert paths[1].read_bytes() == b"..".ljust(38, b"\0")
+
+
+def test_conflict_fails_only_the_calls_that_acknowledge_stores(paths):
+    paths[0].write_bytes(b"old")
+    descriptor = os.open(paths[0], os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping, open_descriptor(paths[0], os.O_RDONLY) as reader, \
+            open_descriptor(paths[1], os.O_WRONLY) as writer:
+        mapping[:] = b"aaa"
+        os.pwrite(writer, b"bbb", 0)
+        assert os.pread(reader, 3, 0) == b"bbb"
+        with expect_errno(errno.EIO):
+            mapping.flush()
+    with expect_errno(errno.EIO):
+        os.close(descriptor)
