@@ -180,6 +180,18 @@ void Consensus::confirm_read(ConfirmedRead read) {
   }
 }
 
+std::optional<proto::RaftWrite> Consensus::take_write() {
+  std::optional<proto::RaftWrite> write = context_.state.take_write();
+  if (write) write_start_times_.push_back(context_.now);
+  return write;
+}
+
+void Consensus::complete_write() {
+  context_.state.complete_write();
+  last_write_duration_ = context_.now - write_start_times_.front();
+  write_start_times_.pop_front();
+}
+
 void Consensus::take_messages(std::vector<OutgoingMessage>& messages) {
   if (context_.state.is_vote_durable()) {
     messages.swap(context_.outbox);

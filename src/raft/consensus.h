@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <random>
 #include <set>
@@ -43,7 +44,7 @@ class Consensus {
   // election timeout is then Options::get_disconnection_timeout(), also in a saturated group.
   void handle_leader_disconnection();
   // Reports that the oldest outstanding result of take_write() is durable.
-  void complete_write() { context_.state.complete_write(); }
+  void complete_write();
   // Returns an id; the read may proceed once get_confirmed_read() has that id or a higher one.
   uint64_t request_read();
   // Until `end_time`, this replica hands leadership over, and campaigns only if no other does.
@@ -58,7 +59,7 @@ class Consensus {
   }
 
   void advance();
-  std::optional<proto::RaftWrite> take_write() { return context_.state.take_write(); }
+  std::optional<proto::RaftWrite> take_write();
   // Moves the messages that may be sent now into `messages`, which must be empty.
   void take_messages(std::vector<OutgoingMessage>& messages);
   TimePoint get_next_deadline() const;
@@ -132,6 +133,8 @@ class Consensus {
   void reset_election_timer(Duration timeout);
   // Call it after voting in a term, for this replica or another.
   void extend_election_timer();
+  // The time until which the election that this replica last took part in may be waiting for disks.
+  TimePoint get_election_sync_deadline() const;
   void handle_election_timeout();
   LogPosition get_required_position() const;
   bool can_campaign() const;
@@ -175,6 +178,10 @@ class Consensus {
   TimePoint leader_expiry_time_;
   TimePoint demotion_end_time_;
   bool has_postponed_election_ = false;
+  // Of the last vote or granted pre-vote for an election that has no leader yet.
+  TimePoint support_time_;
+  std::deque<TimePoint> write_start_times_;
+  Duration last_write_duration_{0};
   int campaign_count_ = 0;
   // The terms in which this replica has voted since it last knew a leader.
   int vote_count_ = 0;

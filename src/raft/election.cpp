@@ -8,6 +8,8 @@ constexpr int kMaxBackoffExponent = 3;
 // After this many terms with votes and no leader, a necessary vote probably waits for a slow disk.
 constexpr int kMaxShortTermCount = 2;
 constexpr int kMaxTermExtensionExponent = 6;
+// The votes of a candidate and of a voter can each wait for one earlier write.
+constexpr int kElectionWriteCount = 4;
 }  // namespace
 
 Duration Consensus::draw_duration(Duration minimum, Duration maximum) {
@@ -27,8 +29,23 @@ void Consensus::extend_election_timer() {
                        (1 << std::min(vote_count_ - 1, kMaxTermExtensionExponent)));
 }
 
+// An election waits for the candidate's disk and then for those of its voters. This replica's disk
+// stands in for both. The limit keeps one stall from delaying later elections.
+TimePoint Consensus::get_election_sync_deadline() const {
+  Duration write_duration = last_write_duration_;
+  if (!write_start_times_.empty()) {
+    write_duration = std::max(write_duration, context_.now - write_start_times_.front());
+  }
+  return support_time_ +
+         kElectionWriteCount * std::min(write_duration, context_.options.election_timeout);
+}
+
 void Consensus::handle_election_timeout() {
   const Options& options = context_.options;
+  if (const TimePoint deadline = get_election_sync_deadline(); context_.now < deadline) {
+    election_time_ = deadline + draw_duration(0s, options.heartbeat_interval);
+    return;
+  }
   // A late timer means that this process was stalled, perhaps together with the leader, whose
   // messages may be waiting.
   if (context_.now - election_time_ > options.heartbeat_interval / 5 && !has_postponed_election_) {
@@ -66,6 +83,7 @@ void Consensus::start_campaign(Role role) {
   if (role == Role::kCandidate) {
     enter_term(get_term() + 1);
     context_.state.set_vote(get_term(), context_.node_id);
+    support_time_ = context_.now;
     election_time_ = std::max(election_time_, context_.now + context_.options.election_timeout / 2);
     extend_election_timer();
   }
@@ -125,6 +143,7 @@ void Consensus::handle_pre_vote(NodeId sender_id, const Message& request) {
     role_ = Role::kFollower;
   }
   has_postponed_election_ = true;
+  support_time_ = context_.now;
   election_time_ = std::max(election_time_, context_.now + context_.options.heartbeat_interval);
 }
 
@@ -134,6 +153,7 @@ void Consensus::handle_vote(NodeId sender_id, const Message& request) {
       may_support(request, request.term()) && (voted_for == 0 || voted_for == sender_id);
   if (is_granted && voted_for == 0) {
     context_.state.set_vote(get_term(), sender_id);
+    support_time_ = context_.now;
     role_ = Role::kFollower;
     reset_election_timer(context_.options.election_timeout / 2 *
                          (1 << std::min(campaign_count_ / 2, kMaxBackoffExponent)));

@@ -14,6 +14,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   role_ = Role::kFollower;
   leader_id_ = sender_id;
   campaign_count_ = vote_count_ = 0;
+  support_time_ = {};
   recovery_poll_.reset();
   context_.timeouts.set_typical_round_trip(request.typical_round_trip_us() * 1us);
   leader_monitor_.handle_append(sender_id, request);

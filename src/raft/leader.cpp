@@ -54,8 +54,13 @@ bool Leader::start_transfer(NodeId target_id) {
     return false;
   }
   transfer_target_id_ = target_id;
-  transfer_deadline_ = context_.now + context_.options.election_timeout;
-  find_follower(target_id)->needs_message = true;
+  Follower& target = *find_follower(target_id);
+  // The target's vote may wait for an earlier write. An entry that this replica appended before the
+  // vote is durable would make the target lose the election.
+  const Duration timeout = context_.options.election_timeout;
+  transfer_deadline_ = context_.now + timeout +
+                       2 * std::min(target.response_timer.get_response_time(context_.now), timeout);
+  target.needs_message = true;
   return true;
 }
 

@@ -1,0 +1,20 @@
+# On slow disks, each election wastes several terms
+
+Found by a model testing the deadlines. It was also the cause of the known issue `successive-slow-leaders`, and of rare failures of `test_concurrent_appends_on_slow_disks_meet_the_deadline`.
+
+**How it showed.** With 200 ms per sync, the orderly stop of a leader took 4 or 5 terms and 2.5 s. Writes were refused meanwhile, and some had an unknown outcome.
+
+**Causes.**
+
+1. A replica sends nothing until its vote is durable, but its timer gave the election 75 to 225 ms. Candidates and voters therefore began the next term before any vote could arrive. The timer grew only from the third term.
+2. A leader abandoned a transfer after 300 ms and appended entries again. The successor, whose vote was still being synced, then had too short a log.
+
+**Fix.** A replica that has voted or granted a pre-vote waits for four of its own recent writes before it campaigns: a candidate's vote and a voter's can each wait for one earlier write.
+A transfer also waits for two response times of its target. Both count a write as at most one election timeout, so that a single stall cannot delay later elections. With fast disks, no timer changes.
+
+**What failed.** The first fix alone passed 20 seeds in the simulator, but the real cluster still needed two terms in 3 of 4 restarts. Its logs showed the second cause.
+Sending the vote request before the candidate's own sync would save one sync. It was not built, because the proof of the restart rule assumes that no message precedes its term's sync.
+
+**Limit.** Above 300 ms per sync, terms can still be wasted: 1 of 30 seeds did so at 350 ms.
+
+**Tests.** `SlowDiskElectionTest`. Without the first change, 12 of its 15 original cases failed. Without the second, `LeaderAppendsNothingWhileItsSuccessorSyncsItsVote` fails.
