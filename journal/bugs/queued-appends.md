@@ -19,7 +19,7 @@ Threads that share a descriptor also wait for `f_pos_lock`. So the mount receive
 Now take the same threads behind a mutex of their own, as in a logging library. Each `write` takes only L and meets the promise. But the mount receives the same
 requests at the same times, because `fuse_in_header` and `fuse_write_in` carry no time. Any rule that refuses the first program therefore also fails most writes of the second.
 
-**Fix.** Sampling `/proc` only to refuse writes separates the two without a risk to data. While a file has a slow write or alternating writers, `QueuedWriteMonitor` lists, every 150 ms,
+**Fix.** Sampling `/proc` only to refuse writes separates the two without a risk to data. While a file has alternating writers ([not merely a slow write](job-start-regression.md)), `QueuedWriteMonitor` lists, every 150 ms,
 the threads that sleep uninterruptibly in a write, in the sessions of its writers and openers. `syscw` in a thread's file `io` tells that call from a later one.
 A write is refused if the shorter of the file's last two durations would take it, or any waiter, beyond 1.75 s. Other waiters count because a running thread can take the lock before them.
 With 16 writers and disks of 200 ms, the slowest of 48 calls took 1.53 to 1.77 s in eight runs on a loaded host, with a limit of 1.8 s. Between 7 and 10 succeeded, which is the file's full rate.

@@ -110,6 +110,7 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
     entry_.emplace(node_id_, name_);
+    context_.mount_table_monitor.record_lookup(*entry_);
     if (is_handle_lookup(name_)) node_id_ = FUSE_ROOT_ID;
   } else if (opcode_ == FUSE_GETXATTR) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1) +
@@ -290,6 +291,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
     result = co_await wait_for_connection(context_);
   if (result && !refuse_unauthorized_change()) result = co_await handler;
   record_mutation(context_, opcode_);
+  if (entry_) context_.mount_table_monitor.record_lookup(*entry_);
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {
     if (belongs_to_caller_ && is_cluster_failure(result.error())) record_timeout();

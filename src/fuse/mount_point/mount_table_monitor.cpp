@@ -52,6 +52,10 @@ void MountTableMonitor::start_polling() {
   scope_.spawn(poll_mount_tables());
 }
 
+void MountTableMonitor::record_lookup(EntryKey entry) {
+  if (context_.nodes.find_node_at_entry(entry)) last_use_time_ = context_.get_time();
+}
+
 bool MountTableMonitor::leads_to_mount_point(EntryKey entry) const {
   return std::ranges::any_of(covered_paths_, [&](const std::string& path) {
     return std::ranges::count(list_entries(context_.nodes, path), entry) > 0;
@@ -62,14 +66,9 @@ Task<void> MountTableMonitor::poll_mount_tables() {
   const auto read_tables = [device_number = context_.session.get_identity().device_number] {
     return RelatedMounts::read_from_kernel(device_number);
   };
-  double request_count = 0;
   while (true) {
     co_await context_.client.get_runtime().sleep_until(poll_time_);
     poll_time_ = context_.get_time() + kPollInterval;
-    if (const double count = context_.request_counter.Value();
-        std::exchange(request_count, count) != count) {
-      last_use_time_ = context_.get_time();
-    }
     const bool has_claims = std::ranges::any_of(
         bind_mounts_, [](const auto& entry) { return !entry.second.claims.empty(); });
     if (!has_claims && context_.get_time() > last_use_time_ + kPollingPeriod) continue;

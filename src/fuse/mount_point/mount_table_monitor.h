@@ -11,7 +11,7 @@ namespace quorumfs {
 
 struct MountContext;
 
-// Polls the mount tables while the mount is in use, because mount(2) sends no request of its own.
+// Polls the mount tables after lookups, because mount(2) sends no other request.
 // It claims the files that are bind-mounted, so that they stay readable after their replacement.
 class MountTableMonitor {
  public:
@@ -20,6 +20,8 @@ class MountTableMonitor {
 
   // It also renews the claims of a decoded state.
   void start_polling();
+  // Call it at the start and the end of a lookup. An entry that exists may be a path of mount(2).
+  void record_lookup(EntryKey entry);
   // Returns whether the kernel would detach a mount if it invalidated `entry`.
   bool leads_to_mount_point(EntryKey entry) const;
   auto get_state_fields() {

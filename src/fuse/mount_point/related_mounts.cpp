@@ -1,13 +1,23 @@
 #include "fuse/mount_point/related_mounts.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
+#include <array>
+#include <climits>
 #include <filesystem>
 
 #include "mount_table/mount_table.h"
 
 namespace quorumfs {
 namespace {
+
+// Returns "" after an error. std::filesystem::read_symlink() would resolve the path twice.
+std::string read_link(const std::filesystem::path& path) {
+  std::array<char, PATH_MAX> target;
+  const ssize_t length = readlink(path.c_str(), target.data(), target.size());
+  return {target.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
+}
 
 void add_table(const std::vector<MountTableEntry>& table, dev_t device_number,
                RelatedMounts& mounts) {
@@ -36,9 +46,11 @@ RelatedMounts RelatedMounts::read_from_kernel(dev_t device_number) {
        process.increment(error)) {
     const std::filesystem::path& path = process->path();
     if (!absl::ascii_isdigit(path.filename().native().front())) continue;
-    const std::pair<std::string, std::string> view{read_symlink(path / "ns/mnt", error),
-                                                   read_symlink(path / "root", error)};
+    // A process with the root "/" has shown the whole namespace.
+    std::pair<std::string, std::string> view{read_link(path / "ns/mnt"), "/"};
     if (view.first.empty() || known_views.contains(view)) continue;
+    view.second = read_link(path / "root");
+    if (known_views.contains(view)) continue;
     const std::vector<MountTableEntry> table = read_mount_table(path / "mountinfo");
     if (!table.empty()) known_views.insert(view);
     add_table(table, device_number, mounts);

@@ -19,8 +19,15 @@ QueuedWriteMonitor::RunningWrite::RunningWrite(QueuedWriteMonitor& monitor, Inod
     : monitor_(monitor), inode_id_(inode_id), start_time_(monitor.runtime_.get_time()) {
   FileState& file = monitor.files_[inode_id];
   const pid_t previous_id = std::exchange(file.last_thread_id, thread_id);
-  file.is_contended |= previous_id != 0 && previous_id != thread_id &&
-                       start_time_ <= file.activity_time + kMaxWakeUpDuration;
+  if (previous_id != 0 && previous_id != thread_id &&
+      start_time_ <= file.activity_time + kMaxWakeUpDuration) {
+    file.is_contended = true;
+    // No search ran during the previous write, behind which other threads may have waited too.
+    if (!monitor.has_waiters()) {
+      monitor.min_unseen_start_time_ =
+          std::min(monitor.min_unseen_start_time_, file.activity_time - file.recent_durations[1]);
+    }
+  }
   file.activity_time = start_time_;
   ++file.running_count;
   monitor.waiters_.erase(thread_id);
@@ -63,10 +70,7 @@ std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
   std::set<InodeId> inode_ids;
   std::set<pid_t> session_ids;
   for (auto& [inode_id, file] : files_) {
-    const bool has_slow_write =
-        file.running_count > 0 && runtime_.get_time() >= file.activity_time + kSearchInterval / 2;
-    if (!std::exchange(file.is_contended, false) && !has_slow_write &&
-        !(file.running_count > 0 && has_waiters())) {
+    if (!std::exchange(file.is_contended, false) && !(file.running_count > 0 && has_waiters())) {
       continue;
     }
     inode_ids.insert(inode_id);
@@ -84,6 +88,8 @@ Task<void> QueuedWriteMonitor::run_searches() {
   while (!files_.empty()) {
     co_await runtime_.sleep_for(kSearchInterval);
     const TimePoint now = runtime_.get_time();
+    const TimePoint start_time =
+        std::min(now - kSearchInterval, std::exchange(min_unseen_start_time_, kNoDeadline));
     std::vector<BlockedWrite> writes;
     if (std::set<pid_t> session_ids = collect_session_ids(); !session_ids.empty())
       writes = co_await context_.caller_inspector.list_blocked_writes(std::move(session_ids));
@@ -91,8 +97,7 @@ Task<void> QueuedWriteMonitor::run_searches() {
     for (const BlockedWrite& write : writes) {
       const auto old = old_waiters.find(write.call.thread_id);
       const bool is_known = old != old_waiters.end() && old->second.write == write;
-      waiters_[write.call.thread_id] =
-          is_known ? old->second : Waiter{write, now - kSearchInterval};
+      waiters_[write.call.thread_id] = is_known ? old->second : Waiter{write, start_time};
     }
     absl::erase_if(files_, [&](const auto& entry) {
       return entry.second.running_count == 0 &&

@@ -14,7 +14,8 @@ struct MountContext;
 
 // Bounds the wait of writes in the kernel, which sends the appends to a file one at a time, and
 // does not say how long they have waited. While a file is contended, this class searches /proc for
-// the waiting threads. See journal/bugs/queued-appends.md.
+// the waiting threads. A slow write alone starts no search, because a search takes processor time
+// when the machine may lack it. See journal/bugs/queued-appends.md.
 class QueuedWriteMonitor {
  public:
   // Exists while a request is executed.
@@ -62,6 +63,8 @@ class QueuedWriteMonitor {
   absl::flat_hash_map<InodeId, FileState> files_;
   // Keyed by thread id.
   absl::flat_hash_map<pid_t, Waiter> waiters_;
+  // The earliest time at which a call that the next search finds may have begun.
+  TimePoint min_unseen_start_time_ = kNoDeadline;
   TaskScope tasks_;
 };
 

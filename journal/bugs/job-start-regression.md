@@ -1,0 +1,30 @@
+# Jobs that start together on many mounts of one host fail
+
+Found by a model that reran the earlier reproducers against 0.6.0.
+
+**How it showed.** 250 mounts of a healthy cluster shared 8 CPUs with its 18 nodes. Each started a job that appends to a log and writes a frame of 4 MB.
+40 to 245 jobs got `EIO` or `ETIMEDOUT`, after up to 5.3 s. With 0.5.0, none did.
+
+**Causes.** 0.6.0 added two searches of `/proc`. Each takes time per process, so their sum grows with the square of the number of mounts.
+
+1. `QueuedWriteMonitor` searched every 150 ms as soon as one write had taken 75 ms. Writes become slow when processors are short, so the search sustained its own trigger.
+2. `MountTableMonitor` searched every 2 s after any request, with four path resolutions per process. A bisection had missed it, because the first cause hid it.
+   With 120 mounts and the first cause removed, the mounts used 24 s of processor time in the burst, against 7.5 s with 0.5.0. A profile showed `fstatat`, `readlink` and `show_mountinfo` on a helper thread.
+
+**Fix.**
+
+- A slow write alone starts no search for waiters. The evidence is a write that directly follows one of another thread. The waiters that the first search then finds count as having begun with the earlier write, so the deadline holds as before.
+- The mount tables are polled only after a lookup of an entry that exists, which `mount(2)` needs for its paths. A poll resolves one path per process.
+
+**Options that were rejected.**
+
+| Option | Reason |
+|---|---|
+| Remove `QueuedWriteMonitor` | 16 appenders on slow disks would again wait for 11 s |
+| Poll at idle priority | A render machine is always busy, and a replaced file is retained for only 8 s |
+| Poll only the namespaces of callers | A bind mount can be copied or moved to a namespace that has sent no request |
+
+**Cost.** A file that is bind-mounted through its descriptor, on a mount without any successful lookup in the last 30 s, is claimed only after the next one.
+Mounts whose jobs resolve existing paths still poll, at about a third of the earlier cost per process. That is negligible for one mount per machine.
+
+**Test.** `test_slow_appends_to_a_new_file_start_no_search`. It asserts the absence of searches, because tests assert no speed.
