@@ -26,7 +26,7 @@ def test_fsck_lists_unreadable_files_during_a_cleanup(start_cluster, tmp_path):
     for name in [*scratch_names, "frame"]:
         (cluster.mounts[0] / "shot" / name).write_bytes(os.urandom(5000))
     cluster.run_command("admin", "backup", tmp_path / "backup")
-    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("admin", "backup", "--release-all")
     cluster.run_command("rm", "-r", "/shot")
     cluster.run_command("gc", "run")
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes", "--allow-expired")

@@ -38,9 +38,7 @@ Result<uint64_t> resolve_backup(const proto::BackupRetention& retention,
 
 class AdminBackupCommand final : public ClusterCommand {
   void add_command_options(CLI::App& app) override {
-    file_option_ = app.add_option(
-        "FILE", path_,
-        "The new file, outside the cluster. With --release, a backup's file or its id in `status`");
+    CLI::Option* file = app.add_option("FILE", path_, "The new file, outside the cluster");
     CLI::Option* retention =
         app.add_option("--retain-hours", retention_hours_,
                        "How long the cluster keeps the file data that the backup refers to")
@@ -48,21 +46,25 @@ class AdminBackupCommand final : public ClusterCommand {
             ->capture_default_str();
     app.add_flag("--allow-incomplete", allows_incomplete_,
                  "Accept a partition whose replicas all lack records")
-        ->needs(file_option_);
+        ->needs(file);
     CLI::Option* base = app.add_option("--base", base_path_,
                                        "Store only the differences from this earlier backup, which "
                                        "must stay in the directory of FILE")
                             ->check(CLI::ExistingFile);
-    app.add_flag("--release", is_releasing_,
-                 "Take no backup, and stop keeping data for FILE or, without FILE, for all backups")
-        ->excludes(retention, base);
+    CLI::Option* release =
+        app.add_option("--release", released_backup_,
+                       "Take no backup, and stop keeping data for this file or id in `status`")
+            ->excludes(file, retention, base);
+    app.add_flag("--release-all", releases_all_, "The same for all backups")
+        ->excludes(file, retention, base, release);
   }
 
   Access get_required_access() const override { return Access::kNode; }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
-    if (is_releasing_) co_return co_await release_backups(cluster);
-    if (path_.empty()) co_return make_error(ErrorCode::kInvalidArgument, "give FILE or --release");
+    if (releases_all_ || !released_backup_.empty()) co_return co_await release_backups(cluster);
+    if (path_.empty())
+      co_return make_error(ErrorCode::kInvalidArgument, "give FILE, --release or --release-all");
     const BackupOptions options{static_cast<uint64_t>(retention_hours_ * kSecondsPerHour),
                                 allows_incomplete_, std::filesystem::path(path_).filename(),
                                 base_path_};
@@ -75,13 +77,13 @@ class AdminBackupCommand final : public ClusterCommand {
 
   Task<Result<void>> release_backups(ClusterConnection& cluster) const {
     proto::RetainDataRequest request;
-    if (file_option_->count() > 0) {
+    if (!releases_all_) {
       // The cluster map may be older than the backup.
       QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
                               co_await query_partition(cluster.group_client, kControllerGroupId,
                                                        kGetDeletionConstraints));
       QFS_CO_ASSIGN_OR_RETURN(const uint64_t backup_id,
-                              resolve_backup(constraints.backup_retention(), path_));
+                              resolve_backup(constraints.backup_retention(), released_backup_));
       request.set_backup_id(backup_id);
     }
     QFS_CO_RETURN_IF_ERROR(co_await change_cluster_map(cluster, kRetainData, request));
@@ -91,12 +93,12 @@ class AdminBackupCommand final : public ClusterCommand {
     co_return {};
   }
 
-  CLI::Option* file_option_ = nullptr;
   std::string path_;
   std::string base_path_;
   double retention_hours_ = 24;
   bool allows_incomplete_ = false;
-  bool is_releasing_ = false;
+  std::string released_backup_;
+  bool releases_all_ = false;
 };
 
 const CommandRegistration<AdminBackupCommand> kRegistration{

@@ -297,7 +297,7 @@ class FaultInjector:
         self._cluster.run_command("get", f"/{name}", local_path)
         if local_path.read_bytes() != contents:
             raise ClusterError(f"the restored file {local_path} differs from its backup")
-        self._cluster.run_command("admin", "backup", "--release")
+        self._cluster.run_command("admin", "backup", "--release-all")
         local_path.unlink()
         backup_path.unlink()
 
@@ -339,7 +339,7 @@ class FaultInjector:
         path = self._cluster.directory / "backup"
         with self._record_fault("backup", [], recovery_seconds=0):
             self._cluster.run_command("admin", "backup", path, "--retain-hours", 1)
-            self._cluster.run_command("admin", "backup", "--release")
+            self._cluster.run_command("admin", "backup", "--release-all")
         path.unlink()
 
     def _drain_node(self) -> None:

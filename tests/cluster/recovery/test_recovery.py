@@ -189,7 +189,7 @@ def test_unusable_backup_changes_nothing(start_cluster, tmp_path):
     ]:
         (tmp_path / "damaged").write_bytes(damaged_contents)
         assert_refused(message, "restore", tmp_path / "damaged", "--yes")
-    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("admin", "backup", "--release-all")
     cluster.run_command("admin", "backup", tmp_path / "second")
     assert_refused("--allow-expired", "restore", backup, "--yes")
     assert_refused("needs no recovery", "recover", 0, "--yes")
@@ -244,7 +244,7 @@ def test_restore_is_refused_if_retention_ends_during_staging(start_cluster, tmp_
             staging_fifo_path.rename(fifo_path)
             fifo.write(contents)
         with open(fifo_path, "wb") as fifo:
-            cluster.run_command("admin", "backup", "--release")
+            cluster.run_command("admin", "backup", "--release-all")
             cluster.run_command("gc", "run")
             fifo.write(contents)
     assert restore.result().returncode == 1 and "--allow-expired" in restore.result().stderr

@@ -30,7 +30,7 @@ def test_deleted_tree_returns_as_new_inodes_while_others_write(start_cluster, tm
             old_file.write(b"x")
         assert raised.value.errno == errno.ESTALE
     cluster.run_command("admin", "restore-path", tmp_path / "backup", "/fifo", "/new_fifo")
-    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("admin", "backup", "--release-all")
     cluster.run_command("gc", "run")
     assert describe_tree(show) == expected
     assert not old_inode_ids & {path.lstat().st_ino for path in show.rglob("*")}
@@ -125,7 +125,7 @@ def test_failed_restore_does_not_create_the_new_path(start_cluster, tmp_path):
     assert_refused("not_found: /absent in the backup", backup, "/absent", "/new")
     assert_refused("not_directory", backup, "/tree/0/file/below", "/new")
     assert_refused("not_found", backup, "/tree", "/new/below")
-    cluster.run_command("admin", "backup", "--release")
+    cluster.run_command("admin", "backup", "--release-all")
     cluster.run_command("gc", "run")
     assert_refused("--allow-expired", backup, "/tree", "/new")
     assert_refused("segment_reclaimed", backup, "/tree/0/file", "/new", "--allow-expired")
