@@ -25,14 +25,24 @@ Result<void> sync_parent_directory(const std::string& path) {
   return sync_directory_path(std::filesystem::path(path).parent_path() / ".");
 }
 
+Failure make_exists_error(const std::string& path) {
+  return make_error(ErrorCode::kAlreadyExists, "{} exists; a backup never replaces a file", path);
+}
+
+// NFS lacks RENAME_NOREPLACE, and some other file systems lack hard links.
+int rename_exclusively(const char* old_path, const char* new_path) {
+  if (renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, RENAME_NOREPLACE) == 0) return 0;
+  if (errno != EINVAL || link(old_path, new_path) != 0) return -1;
+  unlink(old_path);
+  return 0;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& path,
                                                            uint64_t cluster_id, uint64_t backup_id,
                                                            bool is_incremental) {
-  if (access(path.c_str(), F_OK) == 0) {
-    return make_error(ErrorCode::kAlreadyExists, "{} exists; a backup never replaces a file", path);
-  }
+  if (access(path.c_str(), F_OK) == 0) return make_exists_error(path);
   std::string temporary_path = path + ".partial-XXXXXX";
   const int descriptor = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (descriptor < 0) return make_system_error(errno, "create " + path);
@@ -42,6 +52,8 @@ Result<std::unique_ptr<BackupWriter>> BackupWriter::create(const std::string& pa
   writer->file_.reset(fdopen(descriptor, "w"));
   QFS_ASSIGN_OR_RETURN(writer->partial_file_, register_partial_file(descriptor, temporary_path,
                                                                     path, cluster_id, backup_id));
+  // After a power loss, only this name lets the next backup end the retention.
+  QFS_RETURN_IF_ERROR(sync_parent_directory(path));
   const uint32_t version = is_incremental ? kIncrementalFormatVersion : kFullFormatVersion;
   QFS_RETURN_IF_ERROR(writer->write_bytes(encode_key(kMagic, version)));
   return writer;
@@ -68,9 +80,10 @@ Result<void> BackupWriter::write_record(const google::protobuf::MessageLite& rec
 
 Result<uint64_t> BackupWriter::finish() {
   if (std::fflush(file_.get()) != 0 || fsync(fileno(file_.get())) != 0 ||
-      std::rename(partial_file_.path.c_str(), path_.c_str()) != 0) {
-    return make_system_error(errno, "write " + path_);
+      rename_exclusively(partial_file_.path.c_str(), path_.c_str()) != 0) {
+    return errno == EEXIST ? make_exists_error(path_) : make_system_error(errno, "write " + path_);
   }
+  may_be_retained_ = false;
   QFS_RETURN_IF_ERROR(sync_parent_directory(path_));
   return byte_count_;
 }

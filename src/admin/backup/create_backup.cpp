@@ -260,7 +260,8 @@ Task<Result<uint64_t>> create_backup(AdminContext& cluster, std::string path,
                                                  /*is_incremental=*/base != nullptr));
     const Result<uint64_t> result =
         co_await BackupCreation(cluster, *writer, base.get(), options).run();
-    if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument))
+    if (result || writer->has_failed() || has_error(result, ErrorCode::kInvalidArgument) ||
+        has_error(result, ErrorCode::kAlreadyExists))
       co_return result;
     if (attempt == kMaxRecoveryAttemptCount) {
       co_return make_error(result.error().code, "no consistent snapshot in {} attempts: {}",

@@ -1,7 +1,9 @@
 #include "admin/backup/partial_file.h"
 
+#include <fnmatch.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <optional>
@@ -47,6 +49,17 @@ std::optional<PartialFile> claim_file(const std::filesystem::path& path,
   return file;
 }
 
+// A command that is killed before register_partial_file() leaves such a file, and no retention.
+void remove_if_unregistered(const std::filesystem::path& path, uid_t owner_id) {
+  constexpr time_t kMinAgeSeconds = 3600;
+  struct stat status{};
+  if (fnmatch("*.partial-??????", path.c_str(), 0) == 0 && lstat(path.c_str(), &status) == 0 &&
+      S_ISREG(status.st_mode) && status.st_size == 0 && status.st_uid == owner_id &&
+      status.st_mtime < time(nullptr) - kMinAgeSeconds) {
+    unlink(path.c_str());
+  }
+}
+
 }  // namespace
 
 Result<PartialFile> register_partial_file(int descriptor, const std::string& temporary_path,
@@ -73,6 +86,7 @@ std::vector<PartialFile> claim_abandoned_files(const PartialFile& own_file) {
     paths.push_back(entry->path());
   std::vector<PartialFile> files;
   for (const std::filesystem::path& path : paths) {
+    remove_if_unregistered(path, own_file.owner_id);
     if (auto file = claim_file(path, own_file)) files.push_back(std::move(*file));
   }
   return files;
