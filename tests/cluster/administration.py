@@ -139,3 +139,12 @@ def run_verified_writers(mount, writer_count=4):
         yield
     for path, contents in files.items():
         assert path.read_bytes() == contents
+
+
+def check_snapshots_and_mirrors(cluster):
+    """The last step of a recovery test: each volume gets a snapshot and a mirror, and is intact."""
+    for volume in cluster.get_report("volume", "list")["volumes"]:
+        target = cluster.directory.parent / uuid.uuid4().hex
+        target.mkdir()
+        cluster.run_command("mirror", volume["path"], "--name=check", "--to-directory", target)
+    cluster.run_command("fsck")

@@ -41,6 +41,16 @@ std::string describe_missing_members(const ClusterView& view, const RecoverySurv
                               : "which loses nothing unless another member has an old disk");
 }
 
+Result<void> check_no_unresponsive_members(const ClusterView& view, const RecoverySurvey& survey) {
+  if (survey.unresponsive_ids.empty()) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "the replicas of {} on {} do not answer, but may be running and "
+                    "more complete. Restart or reconnect "
+                    "those nodes; if they are lost for good, add --discard-unresponsive",
+                    get_group_name(survey.group.group_id()),
+                    format_node_names(view, survey.unresponsive_ids));
+}
+
 // The old lineage may have regained a quorum since the survey. It commits nothing once the members
 // have `map_version`, so their statuses from then on are final.
 Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(AdminContext& cluster,
@@ -82,13 +92,8 @@ Task<Result<void>> start_new_lineage(AdminContext& cluster, const RecoverySurvey
     if (is_awaiting_voters(partition_id, newest.lineage(), newest.membership())) co_return {};
     co_return Failure(lost.error());
   }
-  if (!survey.unresponsive_ids.empty() && !discards_unresponsive_members) {
-    co_return make_error(ErrorCode::kNotPermitted,
-                         "the replicas of partition {} on {} do not answer, but may be running and "
-                         "more complete. Restart or reconnect "
-                         "those nodes; if they are lost for good, add --discard-unresponsive",
-                         partition_id, format_node_names(cluster.view, survey.unresponsive_ids));
-  }
+  if (!discards_unresponsive_members)
+    QFS_CO_RETURN_IF_ERROR(check_no_unresponsive_members(cluster.view, survey));
   if (survey.replicas.empty() ||
       survey.replicas.front().get_recoverable_status().last_index() == 0) {
     co_return make_error(ErrorCode::kNotFound,
@@ -218,6 +223,12 @@ Task<Result<void>> resume_partition_recovery(AdminContext& cluster, PartitionId 
   const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
   if (!is_lineage_unstarted(cluster.view, survey)) co_return {};
   co_return co_await start_new_lineage(cluster, survey, /*discards_unresponsive_members=*/false);
+}
+
+Task<Result<void>> check_controller_members_stopped(AdminContext& cluster) {
+  const RecoverySurvey survey = co_await survey_partition(cluster, kControllerGroupId);
+  QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(survey.group, survey.replicas));
+  co_return check_no_unresponsive_members(cluster.view, survey);
 }
 
 Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address) {

@@ -7,6 +7,7 @@
 namespace quorumfs {
 
 // Returns a sentence that names the members that a recovery of the partition would discard.
+// `partition_id` can be kControllerGroupId.
 Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
                                                       PartitionId partition_id);
 
@@ -16,6 +17,10 @@ Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
 // `discards_unresponsive_members`.
 Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partition_id,
                                      bool discards_unresponsive_members);
+
+// Call it before recover_controller().
+// Errors: kNotPermitted if a member may be running but does not answer.
+Task<Result<void>> check_controller_members_stopped(AdminContext& cluster);
 
 // Rebuilds the controller from the newest map that any reachable node has stored. If no node of
 // that map has a working metadata role, `new_node_address` must name one that waits to join.

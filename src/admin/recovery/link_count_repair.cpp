@@ -104,7 +104,15 @@ class NamespaceRepair {
     QFS_CO_RETURN_IF_ERROR(co_await fetch_statuses());
     if (std::ranges::none_of(statuses_, &proto::NamespaceStatus::has_unfinished_transactions)) {
       QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
-      if (plan.empty()) co_return {};
+      QFS_CO_ASSIGN_OR_RETURN(
+          const proto::VolumeList catalog,
+          co_await query_partition(cluster_.group_client, kCatalogPartitionId, kListVolumes));
+      const auto has_correction = [](const VolumeProblem& problem) {
+        return problem.correction.has_value();
+      };
+      if (plan.empty() &&
+          std::ranges::none_of(find_volume_problems(names_, catalog), has_correction))
+        co_return {};
     }
     co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", read_only_id);
   }
@@ -174,6 +182,23 @@ class NamespaceRepair {
     co_return {};
   }
 
+  // An orphan keeps its volume, so the snapshots of any other volume would lack its inode.
+  VolumeId choose_orphan_volume(InodeId inode_id) const {
+    const NamespaceCheck::InodeStates& inodes = names_.get_inodes();
+    const VolumeId volume_id = inodes.at(inode_id).inode->volume_id;
+    const auto root = inodes.find(volume_id);
+    const bool has_root =
+        root != inodes.end() && root->second.inode && root->second.inode->volume_id == volume_id;
+    // In a cycle, or by an undone move, the volume's root can be in the orphan's own tree.
+    std::set<InodeId> ancestor_ids;
+    for (auto ancestor = root;
+         ancestor != inodes.end() && ancestor_ids.insert(ancestor->first).second;)
+      ancestor = inodes.find(ancestor->second.last_entry.directory_id);
+    const bool is_usable = has_root && !ancestor_ids.contains(inode_id) &&
+                           cluster_.view.check_feature(kCorrectionsFeature);
+    return is_usable ? volume_id : kRootVolumeId;
+  }
+
   Task<Result<void>> apply_correction(InodeId inode_id, InodeCorrection correction) {
     proto::CorrectNamespaceRequest request;
     *request.mutable_state() = state_;
@@ -188,10 +213,13 @@ class NamespaceRepair {
     }
     if (correction.is_orphan) {
       request.set_orphan_file_type(correction.file_type);
+      request.set_orphan_volume_id(choose_orphan_volume(inode_id));
+      const InodeId root_id = get_volume_root_id(request.orphan_volume_id());
       QFS_CO_ASSIGN_OR_RETURN(const proto::CorrectNamespaceResponse response,
-                              co_await send_correction(kRootInodeId, request));
+                              co_await send_correction(root_id, request));
       if (S_ISDIR(correction.file_type)) correction.parent_id = response.orphan_directory_id();
-      cluster_.report_progress("Inode {0} had no path, and is now /{1}/{0}.", inode_id,
+      cluster_.report_progress("Inode {0} had no path, and is now {1}/{2}/{0}.", inode_id,
+                               root_id == kRootInodeId ? "" : names_.get_path(root_id),
                                get_orphan_directory_name(state_.repair_id()));
     }
     if (correction.parent_id != 0) {

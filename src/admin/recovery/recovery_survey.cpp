@@ -46,7 +46,9 @@ RecoverySurvey evaluate_observations(const ClusterView& view, const proto::Group
     const bool may_be_running =
         get_node_state(view, node_id) != proto::NODE_STATE_DEAD &&
         (observations[node_id].has_timed_out || observations[node_id].status);
-    if (is_member_up(view, node_id) || (survey.may_lose_changes && may_be_running)) {
+    // Without the controller, the map has lost members as up.
+    const bool is_up = group.group_id() != kControllerGroupId && is_member_up(view, node_id);
+    if (is_up || (survey.may_lose_changes && may_be_running)) {
       survey.unresponsive_ids.push_back(node_id);
     }
   }
@@ -80,7 +82,9 @@ Result<void> check_majority_is_lost(const proto::GroupRecord& group,
 
 Task<RecoverySurvey> survey_partition(AdminContext& cluster, PartitionId partition_id) {
   const Deadline deadline = cluster.get_deadline(kUpMemberTimeout);
-  const auto is_up = [&](NodeId node_id) { return is_member_up(cluster.view, node_id); };
+  const auto is_up = [&](NodeId node_id) {
+    return partition_id != kControllerGroupId && is_member_up(cluster.view, node_id);
+  };
   while (true) {
     const proto::GroupRecord group = *cluster.view.find_group(partition_id);
     NodeObservations observations = co_await survey_nodes(cluster);

@@ -26,6 +26,7 @@ struct RecoverySurvey {
 };
 
 // Asks the partition's members for their status, and waits some seconds for those that matter.
+// `partition_id` can be kControllerGroupId.
 Task<RecoverySurvey> survey_partition(AdminContext& cluster, PartitionId partition_id);
 
 // Returns a partition other than `recovered_id` that does not answer and cannot elect a leader.

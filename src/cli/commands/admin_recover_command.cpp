@@ -15,7 +15,7 @@ class AdminRecoverCommand final : public ClusterCommand {
     app.add_option("GROUP", group_text_, "\"controller\" or the number of a partition")->required();
     app.add_flag("--yes", is_confirmed_, "Confirm that the missing members will never return");
     app.add_flag("--discard-unresponsive", discards_unresponsive_members_,
-                 "For a partition: also discard members that may be running but do not answer");
+                 "Also discard members that may be running but do not answer");
     app.add_flag("--skip-repair", skips_repair_,
                  "For a partition: allow removals without correcting names and link counts. "
                  "Removing one name can then delete a file that has another");
@@ -35,16 +35,16 @@ class AdminRecoverCommand final : public ClusterCommand {
                            partition_count, group_text_);
     }
     if (!is_confirmed_) {
-      std::string effect = "The recovery loses the changes that only the missing members have";
-      if (group_id != kControllerGroupId) {
-        QFS_CO_ASSIGN_OR_RETURN(effect, co_await describe_partition_recovery(cluster, group_id));
-      }
+      QFS_CO_ASSIGN_OR_RETURN(const std::string effect,
+                              co_await describe_partition_recovery(cluster, group_id));
       co_return make_error(
           ErrorCode::kNotPermitted,
           "{}. If missing members can be started, do that instead; otherwise confirm with --yes",
           effect);
     }
     if (group_id == kControllerGroupId) {
+      if (!discards_unresponsive_members_)
+        QFS_CO_RETURN_IF_ERROR(co_await check_controller_members_stopped(cluster));
       QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
       if (cluster.view.check_feature(kCredentialsFeature)) {
         fmt::print("These credentials are valid. Repeat any revocation that was lost:\n");

@@ -53,8 +53,9 @@ class InheritedFlagCommand final : public FileCommand {
     // A tree can contain published ones.
     if (has_error(result, ErrorCode::kNotPermitted) && visited.parent != nullptr)
       co_return Result<void>{};
-    if (has_error(result, ErrorCode::kFileGone)) co_return Result<void>{};
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, result));
+    if (!result)
+      co_return add_path_to_error(
+          visited.path, co_await ignore_error_if_removed(client, visited, Failure(result.error())));
     if (!S_ISDIR(mode) || !options_.is_recursive) co_return Result<void>{};
     co_return co_await visit_unmoved_entries(
         client, operation, visited,

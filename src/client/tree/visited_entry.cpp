@@ -16,6 +16,20 @@ Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& inner
   co_return false;
 }
 
+Task<Result<void>> ignore_error_if_removed(Client& client, const VisitedEntry& visited,
+                                           Result<void> result) {
+  if (visited.directory_id == 0 ||
+      !(has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kFileGone))) {
+    co_return result;
+  }
+  const auto current = co_await client.look_up_entry(visited.directory_id, visited.entry.name);
+  if (has_error(current, ErrorCode::kNotFound) ||
+      (current && current->handle.inode_id != visited.entry.inode_id)) {
+    co_return {};
+  }
+  co_return result;
+}
+
 Task<Result<void>> visit_unmoved_entries(
     Client& client, TreeWalk& walk, const VisitedEntry& directory,
     std::function<Task<Result<void>>(const VisitedEntry&)> process_entry,

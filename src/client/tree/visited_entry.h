@@ -21,6 +21,12 @@ struct VisitedEntry {
 // removed. Directory leases answer this without a request.
 Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost);
 
+// Returns success in place of `result` of an operation on `visited` if another client has removed,
+// replaced or moved the entry. The error alone does not prove that: kNotFound and kFileGone also
+// come from a lost inode, and from a published directory that is being removed.
+Task<Result<void>> ignore_error_if_removed(Client& client, const VisitedEntry& visited,
+                                           Result<void> result);
+
 // Like TreeWalk::visit_entries() for the entries of `directory`, but skips those for which
 // has_moved_directory() holds when their turn comes. `read_page` replaces the plain listing.
 Task<Result<void>> visit_unmoved_entries(

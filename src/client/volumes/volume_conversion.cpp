@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "client/overload_retry.h"
 #include "client/path_resolution.h"
+#include "client/snapshots/snapshots.h"
 #include "client/transient_error.h"
+#include "client/tree/rollback_detector.h"
 #include "client/tree/visited_entry.h"
 #include "protocol/volume_methods.h"
 
@@ -53,6 +57,7 @@ class VolumeConversion {
   Task<Result<void>> run_passes() {
     for (pass_index_ = 0; pass_index_ <= kMaxPassCount; ++pass_index_) {
       bool is_complete = true;
+      checked_volume_ids_ = {volume_id_};
       QFS_CO_RETURN_IF_ERROR(walk_.get_result(co_await visit_entry(root_, is_complete)));
       if (is_complete && is_checking()) {
         co_return make_error(ErrorCode::kAlreadyExists, "{} is a volume already", root_.path);
@@ -85,14 +90,25 @@ class VolumeConversion {
 
   // Clears `is_complete` if anything in the subtree is left to convert.
   Task<Result<void>> visit_entry(VisitedEntry visited, bool& is_complete) {
-    const Result<void> result = co_await process_entry(visited, is_complete);
-    // Another client has removed the entry, or has moved it out of its converted directory.
-    if (visited.entry.inode_id != volume_id_ &&
-        (has_error(result, ErrorCode::kNotFound) || has_error(result, ErrorCode::kFileGone))) {
-      co_return {};
-    }
+    Result<void> result = co_await process_entry(visited, is_complete);
+    if (visited.parent != nullptr)
+      result = co_await ignore_error_if_removed(client_, visited, result);
     if (!result) is_complete = false;
     co_return add_path_to_error(visited.path, result);
+  }
+
+  // A snapshot would lose each of its inodes that moves to another volume. The catalog refuses the
+  // start of a conversion for that reason, but not its repetition.
+  Task<Result<void>> check_no_snapshots(VolumeId old_volume_id) {
+    if (checked_volume_ids_.contains(old_volume_id)) co_return {};
+    const auto fetch_list = [&] { return list_snapshots(client_, old_volume_id); };
+    QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await retry_request(fetch_list));
+    if (!list.snapshots().empty()) {
+      co_return make_error(ErrorCode::kBusy, "the enclosing volume has {} snapshots",
+                           list.snapshots_size());
+    }
+    checked_volume_ids_.insert(old_volume_id);
+    co_return {};
   }
 
   Task<Result<void>> process_entry(const VisitedEntry& visited, bool& is_complete) {
@@ -103,6 +119,8 @@ class VolumeConversion {
       };
       QFS_CO_ASSIGN_OR_RETURN(inode, co_await retry_request(fetch_attributes));
     }
+    if (!inode->is_volume_root())
+      QFS_CO_RETURN_IF_ERROR(co_await check_no_snapshots(inode->volume_id));
     if (inode->is_directory()) co_return co_await process_directory(visited, *inode, is_complete);
     if (inode->volume_id == volume_id_) co_return {};
     if (!is_checking() &&
@@ -124,7 +142,12 @@ class VolumeConversion {
     if (!is_checking()) {
       QFS_CO_ASSIGN_OR_RETURN(inode, co_await convert_entry(visited, /*is_converting=*/true));
     }
-    if (inode.is_volume_root() && inode.volume_id != volume_id_) co_return {};
+    if (inode.is_volume_root() && inode.volume_id != volume_id_) {
+      // Its remaining inodes belong to the enclosing volume, which therefore takes no snapshots.
+      if (!inode.is_converting) co_return {};
+      co_return make_error(ErrorCode::kBusy,
+                           "the conversion of this volume is unfinished; repeat it first");
+    }
 
     bool is_subtree_complete = is_finished || !is_checking();
     DirectoryReader reader(visited.entry.inode_id, /*include_attributes=*/true);
@@ -137,7 +160,12 @@ class VolumeConversion {
           {&visited, visited.entry.inode_id, entry, join_path(visited.path, entry.name)},
           is_subtree_complete);
     };
-    QFS_CO_RETURN_IF_ERROR(co_await walk_.visit_entries(read_page, visit_child));
+    const Result<void> listed = co_await walk_.visit_entries(read_page, visit_child);
+    if (has_error(listed, ErrorCode::kFileGone)) {
+      co_return make_error(ErrorCode::kFileGone, "{}; finish `quorumfs unpublish` first",
+                           listed.error().message);
+    }
+    QFS_CO_RETURN_IF_ERROR(listed);
     if (!is_subtree_complete || walk_.is_aborted()) {
       is_complete = false;
     } else if (!is_checking()) {
@@ -177,6 +205,8 @@ class VolumeConversion {
   const VisitedEntry root_;
   const VolumeId volume_id_;
   int pass_index_ = 0;
+  // The volumes in which this pass has found no snapshots, and the new one.
+  std::set<VolumeId> checked_volume_ids_;
   // The unconverted files with several links, of this pass and of the previous one.
   FoundLinkMap found_links_;
   FoundLinkMap counted_links_;
@@ -195,7 +225,9 @@ Task<Result<void>> convert_to_volume(Client& client, TreeWalk& walk, std::string
   VolumeConversion conversion(
       client, walk,
       {nullptr, entry.directory_id, {entry.name, root.handle.inode_id, S_IFDIR}, path});
-  co_return co_await conversion.run_passes();
+  const RollbackDetector rollbacks(client);
+  QFS_CO_RETURN_IF_ERROR(co_await conversion.run_passes());
+  co_return co_await rollbacks.check_no_rollback();
 }
 
 }  // namespace quorumfs

@@ -17,7 +17,10 @@ using SnapshotMask = std::bitset<kMaxSnapshotCount>;
 using Snapshots = std::vector<proto::SnapshotRecord>;
 
 constexpr size_t kConcurrentDirectoryCount = 16;
-constexpr int kMaxAttemptCount = 8;
+// Exceeds the time until a snapshot that a recovery has lost is listed as damaged.
+constexpr Duration kRetryTimeout = 60s;
+constexpr Duration kRetryDelay = 250ms;
+constexpr int kMinAttemptCount = 8;
 
 class SnapshotCheck {
  public:
@@ -137,7 +140,9 @@ Task<Result<void>> check_snapshot_namespaces(GroupClient& group_client, VolumeId
                                              ConsistencyReport& report) {
   proto::ListSnapshotsRequest request;
   request.set_volume_id(volume_id);
-  for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+  Runtime& runtime = Runtime::get_current();
+  const Deadline deadline = runtime.get_time() + kRetryTimeout;
+  for (int attempt_count = 1;; ++attempt_count) {
     QFS_CO_ASSIGN_OR_RETURN(
         const proto::SnapshotList list,
         co_await query_partition(group_client, kCatalogPartitionId, kListSnapshots, request));
@@ -145,14 +150,19 @@ Task<Result<void>> check_snapshot_namespaces(GroupClient& group_client, VolumeId
     for (const proto::SnapshotRecord& record : list.snapshots()) {
       if (!record.is_damaged() && snapshots.size() < kMaxSnapshotCount) snapshots.push_back(record);
     }
-    if (snapshots.empty()) break;
+    if (snapshots.empty()) co_return {};
     std::ranges::sort(snapshots, {}, &proto::SnapshotRecord::snapshot_id);
     const Result<void> result =
         co_await SnapshotCheck(group_client, volume_id, snapshots, report).walk_snapshots();
     if (result) report.snapshot_count += snapshots.size();
     if (!has_error(result, ErrorCode::kFileGone)) co_return result;
+    if (attempt_count >= kMinAttemptCount && runtime.get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the snapshots of volume_id={} are not checked: {}", volume_id,
+                           result.error().message);
+    }
+    co_await runtime.sleep_for(kRetryDelay);
   }
-  co_return {};
 }
 
 }  // namespace quorumfs

@@ -35,12 +35,16 @@ Result<void> apply_entry_step(PartitionTables& tables, const Step& step, int64_t
 }
 
 // Only root may enter it, because the directories that protected the orphans are unknown.
-Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, uint64_t repair_id,
-                                                int64_t time_ns) {
+Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, VolumeId volume_id,
+                                                uint64_t repair_id, int64_t time_ns) {
+  const InodeId root_id = get_volume_root_id(volume_id);
+  proto::InodeRecord buffer;
+  QFS_RETURN_IF_ERROR(check_directory(tables.inodes.find_inode(root_id, buffer), root_id));
   QFS_ASSIGN_OR_RETURN(Step step,
-                       read_entry_step(tables, kRootInodeId, get_orphan_directory_name(repair_id)));
+                       read_entry_step(tables, root_id, get_orphan_directory_name(repair_id)));
   if (step.has_old_entry()) return step.old_entry().inode_id();
-  const auto attributes = make_initial_attributes(S_IFDIR | S_IRWXU, kRootInodeId, time_ns);
+  auto attributes = make_initial_attributes(S_IFDIR | S_IRWXU, root_id, time_ns);
+  attributes.set_volume_id(volume_id);
   const InodeId directory_id = InodeUpdate::create_inode(tables, attributes).get_inode_id();
   step.mutable_new_entry()->set_inode_id(directory_id);
   step.mutable_new_entry()->set_file_type(S_IFDIR);
@@ -50,9 +54,9 @@ Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, uint64_
 
 // Returns the id of the orphan directory.
 Result<InodeId> add_orphan_entry(PartitionTables& tables, const Request& request, int64_t time_ns) {
-  QFS_ASSIGN_OR_RETURN(
-      const InodeId directory_id,
-      find_or_create_orphan_directory(tables, request.state().repair_id(), time_ns));
+  QFS_ASSIGN_OR_RETURN(const InodeId directory_id,
+                       find_or_create_orphan_directory(tables, request.orphan_volume_id(),
+                                                       request.state().repair_id(), time_ns));
   QFS_ASSIGN_OR_RETURN(Step step,
                        read_entry_step(tables, directory_id, std::to_string(request.inode_id())));
   if (step.has_old_entry() && step.old_entry().inode_id() != request.inode_id()) {
@@ -119,8 +123,9 @@ Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& table
       tables.read_leases.check_not_leased(request.inode_id()).map_error([](const Error& error) {
         return Error{ErrorCode::kUnavailable, error.message};
       }));
-  if ((request.has_catalog_change() || request.has_volume_root_flag()) &&
-      !tables.has_feature(kVolumesFeature)) {
+  if (((request.has_catalog_change() || request.has_volume_root_flag()) &&
+       !tables.has_feature(kVolumesFeature)) ||
+      (request.orphan_volume_id() != kRootVolumeId && !tables.has_feature(kCorrectionsFeature))) {
     return make_error(ErrorCode::kUnavailable, "the leader has not raised the format version yet");
   }
   if (request.has_catalog_change()) {

@@ -15,6 +15,9 @@ namespace {
 using Record = proto::SnapshotRecord;
 using Request = proto::ChangeSnapshotsRequest;
 
+// Per volume. A client repeats a request only for some seconds. Part of the replicated logic.
+constexpr int kMaxRecentRequestCount = 1024;
+
 template <typename Predicate>
 Record* find_record(proto::SnapshotList& list, Predicate predicate) {
   auto& records = *list.mutable_snapshots();
@@ -136,8 +139,15 @@ proto::SnapshotRound SnapshotCatalog::get_active_round() const {
   return round;
 }
 
-Result<Record> SnapshotCatalog::apply_change(const Request& request) {
+Result<Record> SnapshotCatalog::apply_change(const Request& request, bool records_request) {
   proto::SnapshotList list = get_list(request.volume_id());
+  // The records of snapshots have the ids of their creations and deletions.
+  if (records_request && !request.has_create_snapshot() && !request.has_delete_snapshot()) {
+    auto& request_ids = *list.mutable_recent_request_ids();
+    if (std::ranges::count(request_ids, request.request_id()) > 0) return Record();
+    if (request_ids.size() >= kMaxRecentRequestCount) request_ids.erase(request_ids.begin());
+    request_ids.Add(request.request_id());
+  }
   Result<Record> record = change_list(list, request);
   if (record) save_list(request.volume_id(), std::move(list));
   return record;

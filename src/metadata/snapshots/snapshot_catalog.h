@@ -30,8 +30,10 @@ class SnapshotCatalog {
   // Has no volumes unless a round is unfinished.
   proto::SnapshotRound get_active_round() const;
 
+  // With `records_request`, a repetition of a hold, release or change of the schedule does nothing.
   // Errors: those of kChangeSnapshots.
-  Result<proto::SnapshotRecord> apply_change(const proto::ChangeSnapshotsRequest& request);
+  Result<proto::SnapshotRecord> apply_change(const proto::ChangeSnapshotsRequest& request,
+                                             bool records_request);
   // Gives `round_id` to the first requested snapshot of each volume, unless a round is unfinished.
   void start_round(SnapshotId round_id, int64_t time_ns);
   void finish_round(const proto::FinishRound& command);

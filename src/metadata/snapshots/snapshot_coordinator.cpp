@@ -8,6 +8,7 @@
 #include "io/runtime/concurrent_loop.h"
 #include "metadata/proposal.h"
 #include "metadata/snapshots/snapshot_schedule.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -208,7 +209,9 @@ Task<Result<void>> SnapshotCoordinator::mark_damaged_snapshots() {
     if (partition_.get_tables().catalog.get_records().contains(key.volume_id)) {
       key.copy_to_proto(*damaged.add_keys());
     } else if (!is_repair_pending(partition_.get_tables().header.namespace_repair())) {
-      key.copy_to_proto(*request.add_deleted_snapshots());
+      // After a repair that was skipped, the catalog can lack a volume that exists.
+      QFS_CO_ASSIGN_OR_RETURN(const bool has_root, co_await has_volume_root(key.volume_id));
+      key.copy_to_proto(has_root ? *damaged.add_keys() : *request.add_deleted_snapshots());
     }
   }
   if (!damaged.keys().empty()) QFS_CO_RETURN_IF_ERROR(co_await propose_change(command));
@@ -218,6 +221,16 @@ Task<Result<void>> SnapshotCoordinator::mark_damaged_snapshots() {
   }
   next_comparison_time_ = runtime_.get_time() + kComparisonInterval;
   co_return {};
+}
+
+Task<Result<bool>> SnapshotCoordinator::has_volume_root(VolumeId volume_id) {
+  proto::GetAttributesRequest request;
+  request.add_inode_ids(get_volume_root_id(volume_id));
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await partition_.get_context().group_client.call(
+                              get_inode_partition(request.inode_ids(0)), kGetAttributes, request,
+                              runtime_.get_time() + kRequestTimeout, {.is_read_only = true}));
+  co_return response.attributes_size() == 1 && response.attributes(0).volume_id() == volume_id;
 }
 
 Task<Result<SnapshotCoordinator::Responses>> SnapshotCoordinator::update_partitions(

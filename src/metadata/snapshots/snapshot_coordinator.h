@@ -31,6 +31,7 @@ class SnapshotCoordinator {
   Task<Result<void>> propagate_deletions();
   Task<void> apply_schedules();
   Task<Result<void>> mark_damaged_snapshots();
+  Task<Result<bool>> has_volume_root(VolumeId volume_id);
 
   // Errors: kUnavailable, which names the partitions that have not answered.
   Task<Result<Responses>> update_partitions(proto::UpdateSnapshotStateRequest request,

@@ -102,7 +102,8 @@ std::string apply_snapshot_command(PartitionTables& tables, const Command& comma
     case Command::kChangeCatalog:
       return encode_result(
           check_volume_allows_change(tables, command.change_catalog()).and_then([&] {
-            return catalog.apply_change(command.change_catalog());
+            return catalog.apply_change(command.change_catalog(),
+                                        tables.has_feature(kCorrectionsFeature));
           }));
     case Command::kStartRound:
       // A fence before the finalization has not raised the cut id.

@@ -206,3 +206,15 @@ def test_inode_numbers_of_a_small_cluster_fit_32_bits_after_a_restore(start_clus
     cluster.run_command("mkdir", "/shot")
     inode_id = cluster.get_report("stat", "/shot")["inode"]
     check_known_issue(inode_id < 1 << 32, f"inode_id={inode_id} exceeds 32 bits")
+
+
+def test_controller_recovery_refuses_to_discard_paused_members(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
+    paused_indexes = list_member_indexes(cluster.get_report("status")["controller"])[:5]
+    cluster.pause_nodes(paused_indexes)
+    try:
+        result = cluster.run_command("admin", "recover", "controller", "--yes", check=False)
+    finally:
+        cluster.resume_nodes(paused_indexes)
+    assert result.returncode == 1 and "--discard-unresponsive" in result.stderr
+    assert all(f"node.{index}" in result.stderr for index in paused_indexes)

@@ -66,7 +66,8 @@ def lose_changes_of_partition_1(cluster, apply_changes, prepare_recovery=lambda:
     lose_changes_of_partition(cluster, 1, apply_changes, prepare_recovery)
 
 
-def lose_changes_of_partition(cluster, partition_id, apply_changes, prepare_recovery=lambda: None):
+def lose_changes_of_partition(cluster, partition_id, apply_changes, prepare_recovery=lambda: None,
+                              options=()):
     member_indexes = list_member_indexes(cluster.get_report("status")["partitions"][partition_id])
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes(member_indexes[:4])
@@ -75,7 +76,7 @@ def lose_changes_of_partition(cluster, partition_id, apply_changes, prepare_reco
     prepare_recovery()
     with run_nodes(cluster, member_indexes[:4]):
         wait_until(lambda: cluster.run_command(
-            "admin", "recover", partition_id, "--yes", check=False).returncode == 0)
+            "admin", "recover", partition_id, "--yes", *options, check=False).returncode == 0)
     cluster.start()
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from administration import read_file, write_file
+from administration import check_snapshots_and_mirrors, read_file, write_file
 from local_cluster import wait_until
 from test_recovery_inconsistencies import create_directory_in_partition, lose_changes_of_partition
 
@@ -64,6 +64,7 @@ def test_recovery_marks_the_snapshots_that_it_undoes(start_cluster, partition_id
     lose_changes_of_partition(
         cluster, partition_id, lambda: cluster.run_command("snapshot", "create", "/", "tuesday"))
 
+    assert cluster.get_report("fsck")["snapshot_count"] == 1
     cluster.run_command("snapshot", "create", "/", "wednesday")
     wait_until(list_damaged_names)
     (damaged_name,) = list_damaged_names()
@@ -72,3 +73,34 @@ def test_recovery_marks_the_snapshots_that_it_undoes(start_cluster, partition_id
     cluster.run_command("snapshot", "restore", "/", "monday", "shot", "/shot")
     assert read_file(cluster, "/shot/frame") == contents
     cluster.run_command("fsck")
+
+
+def test_orphan_stays_in_its_volume(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    create_directory_in_partition(cluster, "/show", 1)
+    cluster.run_command("volume", "create", "--existing", "/show")
+    lose_changes_of_partition(
+        cluster, 1, lambda: create_directory_in_partition(cluster, "/show/shot", 0))
+    check_snapshots_and_mirrors(cluster)
+    assert cluster.run_command("ls", "/").stdout.split() == ["show"]
+    assert cluster.run_command("ls", "/show").stdout.startswith("lost+found.")
+
+
+def test_snapshot_of_a_volume_that_the_catalog_lacks_is_kept(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    for path in ["/shows", "/shows/tundra"]:
+        create_directory_in_partition(cluster, path, 1)
+
+    def create_snapshot():
+        cluster.run_command("volume", "create", "--existing", "/shows/tundra")
+        cluster.run_command("snapshot", "create", "/shows/tundra", "nightly")
+
+    def list_snapshots():
+        return cluster.get_report("snapshot", "list", "/shows/tundra")["snapshots"]
+
+    lose_changes_of_partition(cluster, 0, create_snapshot, options=["--skip-repair"])
+    wait_until(list_snapshots)
+    wait_until(lambda: cluster.run_command(
+        "admin", "recover", 0, "--yes", check=False).returncode == 0)
+    assert [snapshot["is_damaged"] for snapshot in list_snapshots()] == [True]
+    check_snapshots_and_mirrors(cluster)

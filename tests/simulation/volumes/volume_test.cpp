@@ -1,4 +1,5 @@
 #include "admin/upgrade.h"
+#include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
 #include "simulation/volumes/volume_fixture.h"
 
@@ -219,6 +220,72 @@ TEST_F(VolumeTest, InterruptedConversionPinsItsUnfinishedDirectories) {
   EXPECT_TRUE(is_ok(run_task(start_conversion("/tree"))));
   EXPECT_TRUE(is_ok(move_path("/tree/a", "/tree/z")));
   expect_consistent();
+}
+
+TEST_F(VolumeTest, ConversionRefusesATreeWithAnUnfinishedVolume) {
+  add_directories("/shows/tundra/a/b/c");
+  {
+    std::optional<Result<void>> result;
+    TaskScope scope(client->get_runtime());
+    scope.spawn(detail::store_result(start_conversion("/shows/tundra"), result));
+    while (!get_attributes("/shows/tundra").is_converting) ASSERT_FALSE(result.has_value());
+  }
+  EXPECT_TRUE(is_error(run_task(start_conversion("/shows")), ErrorCode::kBusy));
+  EXPECT_TRUE(
+      is_error(run_task(create_snapshot(*client, kRootVolumeId, "monday")), ErrorCode::kBusy));
+  for (const char* path : {"/shows/tundra", "/shows"})
+    EXPECT_TRUE(is_ok(run_task(start_conversion(path))));
+  expect_consistent();
+}
+
+// The requests leave the state of a nested conversion by 0.6.0.
+TEST_F(VolumeTest, RepeatedConversionTakesNoInodeFromASnapshot) {
+  add_directories("/shows/tundra/a");
+  const InodeId outer_id = get_attributes("/shows").handle.inode_id;
+  const InodeId inner_id = get_attributes("/shows/tundra").handle.inode_id;
+  const auto convert_entry = [&](InodeId inode_id, VolumeId volume_id, bool is_converting) {
+    proto::MutationRequest request;
+    proto::ConvertEntry& conversion = *request.mutable_convert_entry();
+    conversion.set_directory_id(inode_id == outer_id ? kRootInodeId : outer_id);
+    conversion.set_name(inode_id == outer_id ? "shows" : "tundra");
+    conversion.set_inode_id(inode_id);
+    conversion.set_volume_id(volume_id);
+    conversion.set_is_converting(is_converting);
+    get_value(run_task(client->mutate_inode(request)));
+  };
+  convert_entry(inner_id, inner_id, true);
+  convert_entry(outer_id, outer_id, false);
+  convert_entry(inner_id, outer_id, true);
+  get_value(run_task(create_snapshot(*client, kRootVolumeId, "monday")));
+  EXPECT_TRUE(is_error(run_task(start_conversion("/shows/tundra")), ErrorCode::kBusy));
+  EXPECT_EQ(get_attributes("/shows/tundra/a").volume_id, kRootVolumeId);
+}
+
+TEST_F(VolumeTest, ConversionRefusesAPublishedTreeThatIsBeingRemoved) {
+  add_directories("/tools/old");
+  add_file("/tools/old/file");
+  const FileHandle directory = get_attributes("/tools/old").handle;
+  get_value(run_task(client->set_attributes(directory, {.sets_immutable = true})));
+  get_value(run_task(client->set_attributes(directory, {.sets_removing = true})));
+  const Result<void> refusal = run_task(start_conversion("/tools"));
+  ASSERT_FALSE(refusal.has_value());
+  EXPECT_THAT(refusal.error().message, HasSubstr("/tools/old"));
+  EXPECT_THAT(list_volume_paths(), ElementsAre("/"));
+}
+
+TEST_F(VolumeTest, RepeatedReleaseKeepsALaterHold) {
+  get_value(run_task(create_snapshot(*client, kRootVolumeId, "monday")));
+  proto::ChangeSnapshotsRequest release;
+  release.set_name("monday");
+  release.set_request_id(1);
+  release.set_remove_holder("archive");
+  for (int index = 0; index < 2; ++index) {
+    get_value(run_task(hold_snapshot(*client, kRootVolumeId, "monday", "archive")));
+    get_value(run_task(client->get_group_client().call(kCatalogPartitionId, kChangeSnapshots,
+                                                       release, client->get_operation_deadline())));
+  }
+  EXPECT_TRUE(
+      is_error(run_task(delete_snapshot(*client, kRootVolumeId, "monday")), ErrorCode::kBusy));
 }
 
 class UnfinalizedVolumeTest : public VolumeFixture {
