@@ -126,7 +126,14 @@ size_t FileCursor::read_into(const py::object& destination) {
   const File file = get_readable_file();
   const ExportedBuffer buffer(destination, PyBUF_WRITABLE);
   const GilRelease release;
-  return read_and_advance(file, buffer.get_data(), buffer.get_size());
+  // Callers such as pickle take a short result as the end of the file.
+  size_t total_length = 0;
+  while (true) {
+    const size_t length =
+        read_and_advance(file, buffer.get_data() + total_length, buffer.get_size() - total_length);
+    total_length += length;
+    if (length < kMaxTransferBytes || total_length == buffer.get_size()) return total_length;
+  }
 }
 
 uint64_t FileCursor::seek_position(int64_t offset, int whence) {

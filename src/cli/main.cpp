@@ -1,3 +1,4 @@
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 #include <mimalloc.h>
 #include <sys/resource.h>
@@ -7,6 +8,7 @@
 #include <map>
 
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/verbatim_arguments.h"
 #include "common/log.h"
 #include "io/process/descriptor_table.h"
@@ -96,7 +98,10 @@ int run_program(int argument_count, char** arguments) {
   }
   if (result) return 0;
   flush_log();
-  fmt::print(stderr, "quorumfs: {}\n", format_error(result.error()));
+  // A message can have several lines, and names that are already escaped.
+  fmt::print(stderr, "quorumfs: {}\n",
+             absl::StrReplaceAll(escape_name(format_error(result.error())),
+                                 {{R"(\\)", R"(\)"}, {R"(\n)", "\n"}}));
   return 1;
 }
 

@@ -5,12 +5,50 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <bit>
+#include <cstdlib>
 
 namespace quorumfs {
 
-void print_json(const Json& report) {
-  fmt::print("{}\n", report.dump(2, ' ', false, Json::error_handler_t::replace));
+namespace {
+
+// Returns 0 unless `text` starts with a character in UTF-8.
+size_t get_character_length(std::string_view text) {
+  const int length = std::countl_one(static_cast<uint8_t>(text.front()));
+  if (length == 0) return 1;
+  const std::string character(text.substr(0, length));
+  const std::string quoted = Json(character).dump(-1, ' ', false, Json::error_handler_t::ignore);
+  return quoted == '"' + character + '"' ? character.size() : 0;
 }
+
+// Replaces each byte that is not UTF-8 with `marker` and two hexadecimal digits.
+void mark_invalid_bytes(Json& value, const std::string& marker) {
+  if (value.is_structured()) {
+    for (Json& element : value) mark_invalid_bytes(element, marker);
+  }
+  if (!value.is_string()) return;
+  std::string marked;
+  for (std::string_view rest = value.get_ref<const std::string&>(); !rest.empty();) {
+    const size_t length = get_character_length(rest);
+    marked += rest.substr(0, length);
+    if (length == 0) marked += fmt::format("{}{:02x}", marker, static_cast<uint8_t>(rest.front()));
+    rest.remove_prefix(std::max<size_t>(length, 1));
+  }
+  value = std::move(marked);
+}
+
+}  // namespace
+
+// The library cannot write a lone surrogate, so a random marker stands in for its escape.
+std::string format_json(Json value, int indent) {
+  static const std::string kMarker =
+      fmt::format("<{:08x}{:08x}{:08x}>", arc4random(), arc4random(), arc4random());
+  mark_invalid_bytes(value, kMarker);
+  return absl::StrReplaceAll(value.dump(indent, ' ', false, Json::error_handler_t::replace),
+                             {{kMarker, "\\udc"}});
+}
+
+void print_json(const Json& report) { fmt::print("{}\n", format_json(report, 2)); }
 
 void print_table(const std::vector<std::vector<std::string>>& rows) {
   std::vector<size_t> widths;

@@ -11,7 +11,10 @@ namespace quorumfs {
 
 using Json = nlohmann::ordered_json;
 
-// Prints `report` to standard output. Bytes that are not UTF-8 become U+FFFD.
+// A byte that is not UTF-8 becomes the escape of U+DC00 plus its value, as in Python's
+// os.fsdecode(). An `indent` of -1 gives one line.
+std::string format_json(Json value, int indent);
+// Prints `report` to standard output.
 void print_json(const Json& report);
 // Prints rows with aligned columns.
 void print_table(const std::vector<std::vector<std::string>>& rows);

@@ -20,34 +20,35 @@ struct WalkOptions {
   bool enters_snapshots = false;
 };
 
-Task<Result<FileAttributes>> look_up_or_create(Client& client, InodeId directory_id,
-                                               const std::string& name, uint64_t start_index,
-                                               const WalkOptions& options) {
-  Result<FileAttributes> entry = co_await client.look_up_entry(directory_id, name, start_index);
-  if (!has_error(entry, ErrorCode::kNotFound) || !options.missing_directory) co_return entry;
-  entry = co_await client.create_directory(directory_id, name, *options.missing_directory);
-  if (!has_error(entry, ErrorCode::kAlreadyExists)) co_return entry;
-  co_return co_await client.look_up_entry(directory_id, name);
+Failure make_snapshot_change_error() {
+  return make_error(ErrorCode::kNotPermitted, "snapshots are read-only");
 }
 
 Task<Result<ReadableInode>> look_up_child(Client& client, const ReadableInode& directory,
                                           const std::string& name, uint64_t start_index,
                                           const WalkOptions& options) {
-  Result<SnapshotNode> node;
   if (directory.snapshot_inode) {
-    node = co_await look_up_snapshot_node(client, *directory.snapshot_inode, name);
-  } else {
-    const FileHandle handle = directory.attributes.handle;
-    auto entry = co_await look_up_or_create(client, handle.inode_id, name, start_index, options);
-    if (entry) co_return ReadableInode{std::move(*entry)};
-    if (!options.enters_snapshots || name != kSnapshotDirectoryName ||
-        !has_error(entry, ErrorCode::kNotFound)) {
-      co_return Failure(entry.error());
-    }
-    node = co_await open_snapshot_list(client, handle);
+    const auto node = co_await look_up_snapshot_node(client, *directory.snapshot_inode, name);
+    if (node) co_return ReadableInode{node->attributes, node->inode};
+    if (has_error(node, ErrorCode::kNotFound) && options.missing_directory)
+      co_return make_snapshot_change_error();
+    co_return Failure(node.error());
   }
-  if (!node) co_return Failure(node.error());
-  co_return ReadableInode{node->attributes, node->inode};
+  const FileHandle handle = directory.attributes.handle;
+  Result<FileAttributes> entry = co_await client.look_up_entry(handle.inode_id, name, start_index);
+  if (has_error(entry, ErrorCode::kNotFound) && options.enters_snapshots &&
+      name == kSnapshotDirectoryName) {
+    const Result<SnapshotNode> node = co_await open_snapshot_list(client, handle);
+    if (node) co_return ReadableInode{node->attributes, node->inode};
+    entry = Failure(node.error());
+  }
+  if (has_error(entry, ErrorCode::kNotFound) && options.missing_directory) {
+    entry = co_await client.create_directory(handle.inode_id, name, *options.missing_directory);
+    if (has_error(entry, ErrorCode::kAlreadyExists))
+      entry = co_await client.look_up_entry(handle.inode_id, name);
+  }
+  if (!entry) co_return Failure(entry.error());
+  co_return ReadableInode{std::move(*entry)};
 }
 
 // The attributes of the root are not fetched: only its handle and type are set.
@@ -130,11 +131,23 @@ Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
                                            ErrorCode no_name_code) {
   std::vector<std::string> components = split_path(path);
   std::string name = components.empty() ? "." : std::exchange(components.back(), ".");
-  QFS_CO_ASSIGN_OR_RETURN(const ReadableInode parent,
-                          co_await walk_components(client, path, std::move(components), {}));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const ReadableInode parent,
+      co_await walk_components(client, path, std::move(components), {.enters_snapshots = true}));
   if (name == "." || name == "..") {
     co_return make_error(no_name_code, "path '{}' does not end in an entry name", path);
   }
+  bool is_in_snapshot = parent.snapshot_inode.has_value();
+  // A real entry of this name would hide the snapshots.
+  if (!is_in_snapshot && name == kSnapshotDirectoryName) {
+    const auto entry = co_await look_up_child(client, parent, name, client.start_path_resolution(),
+                                              {.enters_snapshots = true});
+    if (!has_error(entry, ErrorCode::kNotFound))
+      QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, entry));
+    is_in_snapshot = entry && entry->snapshot_inode;
+  }
+  if (is_in_snapshot)
+    co_return add_path_to_error<EntryLocation>(path, make_snapshot_change_error());
   co_return EntryLocation{parent.attributes.handle.inode_id, std::move(name), path.ends_with('/')};
 }
 
@@ -164,7 +177,8 @@ Task<Result<void>> rename_path(Client& client, std::string old_path, std::string
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
                                                 InodeTemplate inode) {
   if (!path.empty()) path += "/.";
-  return walk_live_path(client, std::move(path), {.missing_directory = inode});
+  return walk_live_path(client, std::move(path),
+                        {.missing_directory = inode, .enters_snapshots = true});
 }
 
 }  // namespace quorumfs

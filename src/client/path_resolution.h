@@ -31,7 +31,8 @@ struct EntryLocation {
   bool requires_directory = false;
 };
 
-// Errors: as resolve_path(); `no_name_code` if `path` is the root or ends in "." or "..".
+// Errors: as resolve_path(); `no_name_code` if `path` is the root or ends in "." or "..";
+// kNotPermitted for `.snapshots` and the paths in it.
 Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
                                            ErrorCode no_name_code = ErrorCode::kInvalidArgument);
 
@@ -39,7 +40,8 @@ Task<Result<EntryLocation>> resolve_parent(Client& client, std::string path,
 Task<Result<void>> rename_path(Client& client, std::string old_path, std::string new_path,
                                RenameMode mode);
 
-// Creates the directory `path` and its missing ancestors. Succeeds if it exists.
+// Creates the directory `path` and its missing ancestors. Succeeds if it exists, also in a
+// snapshot.
 Task<Result<FileAttributes>> create_directories(Client& client, std::string path,
                                                 InodeTemplate inode = {.mode = 0755});
 

@@ -11,6 +11,9 @@
 namespace quorumfs {
 
 class ConfigReader;
+namespace proto {
+class ClusterMap;
+}  // namespace proto
 
 // The keys that clients and nodes share. Paths are absolute.
 struct ConnectionConfig {
@@ -39,6 +42,11 @@ void require_valid_feature_version(ConfigReader& reader, std::string_view key,
 
 // Makes `admin_key_file` the `key_file`. Errors: kUnauthenticated unless it has the node key.
 Result<void> select_node_key(ClientConfig& config, std::string_view config_name);
+
+// For an operation on paths with the node key, which start at the cluster's root. `config` precedes
+// select_node_key(), and `map` is that of a holder of the node key.
+// Errors: kNotPermitted if the paths of `key_file` start at another directory.
+Result<void> check_cluster_root(const ClientConfig& config, const proto::ClusterMap& map);
 
 // Reads the key file and returns an authenticating network over TCP.
 Result<std::unique_ptr<Network>> create_configured_network(EventLoop& loop,

@@ -19,7 +19,11 @@ static_assert(kNoLimit == kNoQuotaLimit);
 std::shared_ptr<Session> connect_with_node_key(const Session& session) {
   ClientConfig config = session.get_config();
   detail::get_value_or_throw(select_node_key(config, "the configuration"));
-  return Session::connect(config);
+  std::shared_ptr<Session> node_session = Session::connect(config);
+  node_session->run_operation([&](Client& client) -> Task<Result<void>> {
+    co_return check_cluster_root(session.get_config(), *client.get_cluster_view().get_map());
+  });
+  return node_session;
 }
 
 VolumeLimits make_volume_limits(const proto::QuotaLimits& limits) {

@@ -1,5 +1,7 @@
 """The file commands treat paths as their namesakes do."""
 
+import os
+
 import pytest
 
 
@@ -22,9 +24,13 @@ def test_missing_destination_with_a_trailing_slash_accepts_only_a_directory(
     assert (directory / "new/frame").read_text() == "data"
 
 
-def test_put_replaces_a_symlink_and_keeps_its_target(shared_cluster, shared_directories):
+def test_put_follows_a_symlink_as_cp_does(shared_cluster, shared_directories):
     directory = shared_directories[0]
     (directory / "frame").write_text("old")
     (directory / "latest").symlink_to("frame")
     shared_cluster.run_command("put", "-", f"{directory.name}/latest", input="new")
-    assert [(directory / name).read_text() for name in ("frame", "latest")] == ["old", "new"]
+    assert [(directory / name).read_text() for name in ("frame", "latest")] == ["new", "new"]
+    (directory / "frame").unlink()
+    result = shared_cluster.run_command(
+        "put", "-", f"{directory.name}/latest", input="new", check=False)
+    assert result.returncode == 1 and os.readlink(directory / "latest") == "frame"

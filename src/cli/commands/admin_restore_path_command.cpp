@@ -5,6 +5,7 @@
 #include "cli/files/tree_operation.h"
 #include "client/copy/cluster_destination.h"
 #include "client/path_resolution.h"
+#include "client/tree/rollback_detector.h"
 #include "io/runtime/blocking_pool.h"
 
 namespace quorumfs {
@@ -23,6 +24,7 @@ class AdminRestorePathCommand final : public FileCommand {
   }
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
+    const RollbackDetector rollbacks(client);
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes cluster_root, co_await resolve_path(client, "/"));
     const std::string stripped_source_path = strip_mount_point(source_path_, cluster_root);
     if (const bool has_parent = (co_await resolve_parent(client, destination_path_)).has_value();
@@ -47,18 +49,22 @@ class AdminRestorePathCommand final : public FileCommand {
     BackupSource source(*backup, client);
     if (!source.find_entry(source_path_)) source_path_ = stripped_source_path;
     QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root, source.find_entry(source_path_));
+    if (entry.requires_directory && !root.attributes.is_directory())
+      co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", source_path_);
 
     QFS_CO_RETURN_IF_ERROR(check_temporary_entries_allowed(client));
     const DestinationEntry partial = make_partial_entry(loop, entry.directory_id);
-    ClusterDestination destination(client, {.preserves_buffering = true});
+    ClusterDestination destination(client, {.preserves_flags = true});
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation, /*preserves_metadata=*/true);
     Result<void> result = operation.finish(co_await copy.copy_entry(root, partial));
+    if (result) result = co_await rollbacks.check_no_rollback();
     if (result) {
       result = co_await rename_temporary_entry(client, partial.name,
                                                {destination_path_, entry.directory_id, entry.name},
                                                RenameMode::kNoReplace);
     }
+    if (result) result = co_await rollbacks.check_no_rollback();
     if (!result && co_await client.look_up_entry(entry.directory_id, partial.name)) {
       co_return make_error(result.error().code, "{}; what was restored is in {}",
                            result.error().message, partial.path);

@@ -4,6 +4,7 @@
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
+#include "cli/files/symlink_checks.h"
 #include "cli/files/tree_operation.h"
 #include "client/snapshots/snapshot_directory.h"
 #include "client/snapshots/snapshot_source.h"
@@ -47,9 +48,18 @@ class GetCommand final : public FileCommand {
                            "{} is a directory; use -r and a local directory", path_);
     }
     std::error_code ignored;
-    const bool copies_into_directory = local_path_ != "-" && fs::is_directory(local_path_, ignored);
+    std::error_code error;
+    const fs::file_status status =
+        local_path_ == "-" ? fs::file_status(fs::file_type::fifo) : fs::status(local_path_, error);
+    if (!fs::status_known(status))
+      co_return make_system_error(error.value(), "stat " + local_path_);
+    const bool copies_into_directory = fs::is_directory(status);
     if (copies_into_directory && has_base_name(path_)) {
       local_path_ = join_path(local_path_, get_base_name(path_));
+      if (attributes.is_directory() && fs::is_symlink(local_path_, ignored)) {
+        co_return make_error(ErrorCode::kNotDirectory, "{} is a symlink, and {} is a directory",
+                             local_path_, path_);
+      }
     }
     if (attributes.is_directory() && !inode.snapshot_inode)
       QFS_CO_RETURN_IF_ERROR(check_outside_source(local_path_, attributes));
@@ -67,7 +77,8 @@ class GetCommand final : public FileCommand {
     LocalDestination destination(loop, /*has_live_source=*/!inode.snapshot_inode);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(*source, destination, operation,
-                  attributes.is_directory() || (options_.is_recursive && !is_written_in_place));
+                  attributes.is_directory() || (options_.is_recursive && !is_written_in_place),
+                  std::bind_front(check_downloaded_symlink, std::ref(client)));
     const SourceEntry root{path_, attributes};
     if (attributes.is_directory() && is_written_in_place) {
       co_return operation.finish(co_await copy.copy_children(root, local_path_, 0));

@@ -78,8 +78,7 @@ class ListCommand final : public FileCommand {
     if (is_json_) {
       Json json = {{"name", entry.name}};
       json.update(describe_attributes(*entry.attributes));
-      fmt::print("{}\n  {}", std::exchange(json_separator_, ","),
-                 json.dump(-1, ' ', false, Json::error_handler_t::replace));
+      fmt::print("{}\n  {}", std::exchange(json_separator_, ","), format_json(std::move(json), -1));
       return;
     }
     if (is_long_) {

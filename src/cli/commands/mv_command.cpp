@@ -1,4 +1,5 @@
 #include "cli/files/file_command.h"
+#include "cli/files/symlink_checks.h"
 #include "client/path_resolution.h"
 
 namespace quorumfs {
@@ -16,6 +17,8 @@ class MoveCommand final : public FileCommand {
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     QFS_CO_ASSIGN_OR_RETURN(const std::string new_path,
                             co_await resolve_destination(client, source_path_, destination_path_));
+    if (!must_not_replace_)
+      QFS_CO_RETURN_IF_ERROR(co_await check_distinct_files(client, source_path_, new_path));
     co_return co_await rename_path(
         client, source_path_, new_path,
         must_not_replace_ ? RenameMode::kNoReplace : RenameMode::kReplace);

@@ -1,9 +1,12 @@
+#include "cli/files/cluster_source.h"
 #include "cli/files/file_command.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
+#include "cli/files/symlink_checks.h"
 #include "cli/files/tree_operation.h"
 #include "client/copy/cluster_destination.h"
 #include "client/path_resolution.h"
+#include "client/tree/rollback_detector.h"
 
 namespace quorumfs {
 namespace {
@@ -15,6 +18,15 @@ class UploadDestination final : public ClusterDestination {
       : ClusterDestination(client, {.default_inode = make_owned_inode(ACCESSPERMS)}),
         client_(client) {}
 
+  // As with cp, a replaced file passes on its permissions, unless the source's are preserved.
+  Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
+                                   ContentsWriter write_contents) override {
+    if (!metadata.is_preserved)
+      QFS_CO_RETURN_IF_ERROR(co_await read_replaced_metadata(entry, metadata));
+    co_return co_await ClusterDestination::store_file(std::move(entry), std::move(metadata),
+                                                      std::move(write_contents));
+  }
+
   Task<Result<bool>> is_same_directory(SourceEntry source, std::string path,
                                        InodeId directory_id) override {
     if (source.attributes.handle.inode_id != directory_id) co_return false;
@@ -25,6 +37,26 @@ class UploadDestination final : public ClusterDestination {
   }
 
  private:
+  Task<Result<void>> read_replaced_metadata(const DestinationEntry& entry,
+                                            CopiedMetadata& metadata) {
+    const auto file = co_await client_.look_up_entry(entry.directory_id, entry.name);
+    // A dangling entry has no permissions.
+    if (has_error(file, ErrorCode::kNotFound) || has_error(file, ErrorCode::kCorruption))
+      co_return {};
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, file));
+    if (!file->is_regular_file()) co_return {};
+    const SourceEntry replaced{entry.path, *file};
+    const auto values = co_await ClusterSource(client_).read_extended_attributes(replaced);
+    // Another client has replaced or removed it.
+    if (has_error(values, ErrorCode::kFileGone))
+      co_return co_await read_replaced_metadata(entry, metadata);
+    QFS_CO_RETURN_IF_ERROR(values);
+    metadata = {*file, /*is_preserved=*/true, *values};
+    metadata.attributes.mode &= S_IFMT | ACCESSPERMS;
+    metadata.attributes.atime_ns = metadata.attributes.mtime_ns = kCurrentTime;
+    co_return {};
+  }
+
   Client& client_;
 };
 
@@ -45,8 +77,25 @@ class PutCommand final : public FileCommand {
     UploadDestination destination(client);
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation,
-                  options_.is_recursive && root.attributes.link_count > 0);
-    co_return operation.finish(co_await copy_root(client, copy, root));
+                  options_.is_recursive && root.attributes.link_count > 0,
+                  std::bind_front(check_uploaded_symlink, std::ref(client)));
+    const RollbackDetector rollbacks(client);
+    QFS_CO_RETURN_IF_ERROR(operation.finish(co_await copy_root(client, copy, root)));
+    co_return co_await rollbacks.check_no_rollback();
+  }
+
+  // As cp does, it follows the symlinks at the destination of a file, and refuses a dangling one.
+  static Task<Result<std::string>> follow_final_symlinks(Client& client, std::string path) {
+    for (int count = 0; count < kMaxSymlinkCount; ++count) {
+      const auto entry = co_await resolve_path(client, path, FinalSymlink::kDoNotFollow);
+      if (!entry && (count > 0 || !is_unresolvable_path(entry.error())))
+        co_return Failure(entry.error());
+      if (!entry || !entry->is_symlink()) co_return path;
+      QFS_CO_ASSIGN_OR_RETURN(
+          path, co_await get_symlink_destination(client, path, entry->symlink_target));
+    }
+    co_return make_error(ErrorCode::kSymlinkLoop, "{} leads through more than {} symlinks", path,
+                         kMaxSymlinkCount);
   }
 
   // A copy of a directory into itself would never end, and one of a file onto itself would fence
@@ -74,23 +123,21 @@ class PutCommand final : public FileCommand {
   }
 
   Task<Result<void>> copy_root(Client& client, TreeCopy& copy, SourceEntry root) {
-    QFS_CO_ASSIGN_OR_RETURN(const std::string path,
+    QFS_CO_ASSIGN_OR_RETURN(std::string path,
                             co_await resolve_destination(client, source_path_, path_));
+    if (!root.attributes.is_directory() && !options_.is_recursive) {
+      QFS_CO_ASSIGN_OR_RETURN(path, co_await follow_final_symlinks(client, path));
+    }
     if (source_path_ != "-") {
       QFS_CO_RETURN_IF_ERROR(
           co_await check_outside_source(client, path, root.attributes.is_directory()));
     }
-    if (root.attributes.is_directory()) {
-      // `path` may be a symlink to the directory, or the root, which has no parent.
+    // The directory that the argument itself names may be the root, which has no parent.
+    if (root.attributes.is_directory() && path == path_) {
       const auto existing = co_await resolve_path(client, path);
       if (!existing && !is_unresolvable_path(existing.error())) co_return Failure(existing.error());
-      if (existing && existing->is_directory()) {
-        QFS_CO_ASSIGN_OR_RETURN(const FileAttributes entry,
-                                co_await resolve_path(client, path, FinalSymlink::kDoNotFollow));
-        if (!has_base_name(source_path_) || entry.is_symlink()) {
-          co_return co_await copy.copy_children(root, path, existing->handle.inode_id);
-        }
-      }
+      if (existing && existing->is_directory())
+        co_return co_await copy.copy_children(root, path, existing->handle.inode_id);
     }
     QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
     if (entry.requires_directory && !root.attributes.is_directory()) {

@@ -78,6 +78,7 @@ BackupSource::BackupSource(BackupNamespace& backup, Client& client)
                  segment_directory_, {}) {}
 
 Result<SourceEntry> BackupSource::find_entry(const std::string& path) {
+  if (path.empty()) return make_error(ErrorCode::kNotFound, "the path is empty");
   InodeId inode_id = kRootInodeId;
   for (const auto name : absl::StrSplit(path, '/', absl::SkipEmpty())) {
     proto::LookupRequest request;
@@ -92,6 +93,8 @@ Result<SourceEntry> BackupSource::find_entry(const std::string& path) {
     inode_id = response.entry().inode_id();
   }
   QFS_ASSIGN_OR_RETURN(FileAttributes attributes, read_inode(inode_id));
+  if (path.ends_with('/') && !attributes.is_directory())
+    return make_error(ErrorCode::kNotDirectory, "{} in the backup is not a directory", path);
   return SourceEntry{path, std::move(attributes)};
 }
 

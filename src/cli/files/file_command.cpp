@@ -34,11 +34,15 @@ Result<void> FileCommand::run() {
 Task<Result<void>> run_with_new_client(EventLoop& loop, std::string config_path, Access access,
                                        std::function<Task<Result<void>>(Client&)> function) {
   QFS_CO_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  const ClientConfig original_config = config;
   if (access == Access::kNode) QFS_CO_RETURN_IF_ERROR(select_node_key(config, config_path));
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                           create_configured_network(loop, config));
   Client client(loop, *network, config.seeds, config.options);
   QFS_CO_RETURN_IF_ERROR(co_await client.connect(loop.get_time() + kConnectTimeout));
+  if (access == Access::kNode)
+    QFS_CO_RETURN_IF_ERROR(
+        check_cluster_root(original_config, *client.get_cluster_view().get_map()));
   const Result<void> result = co_await function(client);
   co_await client.shut_down(loop.get_time() + kShutdownTimeout);
   co_return result;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <mutex>
 
 #include "cli/files/file_command.h"
 #include "cli/files/local_file.h"
@@ -23,12 +24,24 @@ Result<void> remove_existing_entry(const std::string& path) {
   return make_system_error(errno, "unlink " + path);
 }
 
+// Only root may set such an attribute. Like an owner, it is left out for other users.
+bool skip_privileged_attribute(const std::string& name) {
+  if (geteuid() == 0 || !(name.starts_with("security.") || name.starts_with("trusted.")))
+    return false;
+  static std::once_flag warning_flag;
+  std::call_once(warning_flag, [] {
+    fmt::print(stderr,
+               "quorumfs: warning: only root can copy the attributes security.* and trusted.*\n");
+  });
+  return true;
+}
+
 // chown(2) clears the setuid bit, and setxattr(2) needs write permission, so the mode follows both.
 Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metadata) {
   const FileAttributes& attributes = metadata.attributes;
   mode_t mode = attributes.mode & ALLPERMS;
   if (lchown(path.c_str(), attributes.uid, attributes.gid) != 0) {
-    if (errno != EPERM || geteuid() == 0) return make_system_error(errno, "chown " + path);
+    if (errno != EPERM) return make_system_error(errno, "chown " + path);
     std::ignore = lchown(path.c_str(), -1, attributes.gid);
     if (!attributes.is_directory()) mode &= ~(S_ISUID | S_ISGID);
   }
@@ -44,6 +57,7 @@ Result<void> apply_metadata(const std::string& path, const CopiedMetadata& metad
   const ExtendedAttributes& values = metadata.extended_attributes;
   for (auto attribute = values.rbegin(); attribute != values.rend(); ++attribute) {
     const auto& [name, value] = *attribute;
+    if (is_acl_alias(name) || skip_privileged_attribute(name)) continue;
     if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0) {
       result = make_system_error(errno, fmt::format("setxattr {} of {}", name, path));
       // Without the ACL, its mask would apply to the owning group.
@@ -90,6 +104,7 @@ Result<void> copy_permissions(const std::string& path, const struct stat& status
   // A write would clear it.
   attributes.erase("security.capability");
   for (const auto& [name, value] : attributes) {
+    if (skip_privileged_attribute(name)) continue;
     if (setxattr(new_path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0) {
       return make_system_error(errno, fmt::format("keep the attribute {} of {}", name, path));
     }

@@ -23,17 +23,6 @@ int64_t to_nanoseconds(const timespec& time) {
   return std::clamp<int64_t>(time.tv_sec, -kMaxSeconds, kMaxSeconds) * (1s / 1ns) + time.tv_nsec;
 }
 
-FileAttributes convert_status(const struct stat& status) {
-  return {.handle = {status.st_ino, status.st_dev},
-          .mode = status.st_mode,
-          .uid = status.st_uid,
-          .gid = status.st_gid,
-          .link_count = static_cast<uint32_t>(status.st_nlink),
-          .size = static_cast<uint64_t>(status.st_size),
-          .atime_ns = to_nanoseconds(status.st_atim),
-          .mtime_ns = to_nanoseconds(status.st_mtim)};
-}
-
 Result<FileAttributes> read_attributes(const std::string& path) {
   struct stat status{};
   if (lstat(path.c_str(), &status) != 0) return make_system_error(errno, "stat " + path);
@@ -94,6 +83,17 @@ class LocalSourceFile final : public SourceFile {
 
 }  // namespace
 
+FileAttributes convert_status(const struct stat& status) {
+  return {.handle = {status.st_ino, status.st_dev},
+          .mode = status.st_mode,
+          .uid = status.st_uid,
+          .gid = status.st_gid,
+          .link_count = static_cast<uint32_t>(status.st_nlink),
+          .size = static_cast<uint64_t>(status.st_size),
+          .atime_ns = to_nanoseconds(status.st_atim),
+          .mtime_ns = to_nanoseconds(status.st_mtim)};
+}
+
 Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry) {
   // The path of a root entry may be a symlink to it.
   const auto list_names = entry.attributes.is_symlink() ? llistxattr : listxattr;
@@ -106,6 +106,7 @@ Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry
   const std::vector<std::string> names =
       absl::StrSplit(std::string(buffer.data(), length), '\0', absl::SkipEmpty());
   for (const std::string& name : names) {
+    if (is_acl_alias(name)) continue;
     length = get_value(entry.path.c_str(), name.c_str(), buffer.data(), buffer.size());
     if (length < 0)
       return make_system_error(errno, fmt::format("getxattr {} of {}", name, entry.path));

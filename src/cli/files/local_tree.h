@@ -10,7 +10,12 @@ namespace quorumfs {
 
 inline constexpr size_t kMaxLocalThreadCount = 4;
 
-// Includes ACLs.
+FileAttributes convert_status(const struct stat& status);
+
+// XFS shows root each ACL under such a second name, and enforces a value that is stored there.
+inline bool is_acl_alias(std::string_view name) { return name.starts_with("trusted.SGI_ACL_"); }
+
+// Includes ACLs, but not their aliases.
 Result<ExtendedAttributes> read_all_extended_attributes(const SourceEntry& entry);
 
 // Below the root entry, refuses everything but files, directories and symlinks. Skips, with a

@@ -16,9 +16,9 @@ InodeTemplate make_inode_template(const CopiedMetadata& metadata, InodeTemplate 
   const FileAttributes& attributes = metadata.attributes;
   default_inode.mode &= attributes.mode;
   if (!metadata.is_preserved) return default_inode;
-  // Until the ACL is copied, its mask must not apply to the owning group.
-  const uint32_t mask_bits = metadata.extended_attributes.contains(kAccessAclName) ? S_IRWXG : 0;
-  return {.mode = attributes.mode & (S_IFMT | S_ISVTX | ACCESSPERMS) & ~mask_bits,
+  // Until its ACL is copied, a copy may have inherited another, or lack an entry that denies
+  // access.
+  return {.mode = attributes.mode & (S_IFMT | S_ISVTX | S_IRWXU),
           .uid = attributes.uid,
           .gid = attributes.gid,
           .device_number = attributes.device_number};
@@ -130,19 +130,27 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
     QFS_CO_RETURN_IF_ERROR(co_await client_.set_extended_attribute(handle, name, value));
   }
   const FileAttributes& attributes = metadata.attributes;
-  std::optional<bool> is_buffered;
-  if (options_.preserves_buffering && (attributes.is_directory() || S_ISREG(attributes.mode)))
-    is_buffered = attributes.is_buffered;
+  AttributeChanges changes{.mode = attributes.mode,
+                           .uid = attributes.uid,
+                           .gid = attributes.gid,
+                           .atime_ns = attributes.atime_ns,
+                           .mtime_ns = attributes.mtime_ns,
+                           .access_acl = find_copied_acl(client_, metadata, kAccessAclName),
+                           .default_acl = find_copied_acl(client_, metadata, kDefaultAclName)};
+  if (options_.preserves_flags && (attributes.is_directory() || attributes.is_regular_file())) {
+    changes.is_buffered = attributes.is_buffered;
+    if (client_.get_cluster_view().check_feature(kWriteOnceFeature)) {
+      changes.is_write_once = attributes.is_write_once;
+      changes.allows_unlinked_writes = attributes.allows_unlinked_writes;
+    }
+  }
   QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
-  QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(
-      handle, {.mode = attributes.mode,
-               .uid = attributes.uid,
-               .gid = attributes.gid,
-               .atime_ns = attributes.atime_ns,
-               .mtime_ns = attributes.mtime_ns,
-               .is_buffered = is_buffered,
-               .access_acl = find_copied_acl(client_, metadata, kAccessAclName),
-               .default_acl = find_copied_acl(client_, metadata, kDefaultAclName)}));
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes copy,
+                          co_await client_.set_attributes(handle, changes));
+  if (options_.preserves_flags && attributes.is_frozen && copy.needs_writer_registration()) {
+    QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
+    QFS_CO_RETURN_IF_ERROR(co_await client_.get_writer_registry().freeze_idle_file(handle));
+  }
   co_return {};
 }
 
@@ -216,6 +224,7 @@ Task<Result<void>> ClusterDestination::store_hard_link(DestinationEntry entry,
 
 Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entry,
                                                            CopiedMetadata metadata) {
+  QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   Result<FileAttributes> directory = co_await client_.create_directory(
       entry.directory_id, entry.name, make_inode_template(metadata, options_.default_inode));
   if (has_error(directory, ErrorCode::kAlreadyExists)) {

@@ -17,8 +17,9 @@ Task<Result<void>> rename_temporary_entry(Client& client, std::string temporary_
 struct ClusterDestinationOptions {
   // The owner of the copies whose metadata is not preserved, and a mask of their permission bits.
   InodeTemplate default_inode{.mode = ACCESSPERMS};
-  // If false, copies inherit FileAttributes::is_buffered from their directory.
-  bool preserves_buffering = false;
+  // If false, copies inherit `is_buffered`, `is_write_once` and `allows_unlinked_writes` from their
+  // directory.
+  bool preserves_flags = false;
   // An existing file stays if it has the size and mtime of its source.
   bool keeps_equal_files = false;
   // An existing entry is removed first, so that a killed process leaves no temporary entry.

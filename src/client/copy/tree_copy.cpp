@@ -104,14 +104,17 @@ class ContentsCopy {
 }  // namespace
 
 TreeCopy::TreeCopy(TreeSource& source, TreeDestination& destination, TreeWalk& walk,
-                   bool preserves_metadata)
+                   bool preserves_metadata, SymlinkCheck check_symlink)
     : source_(source),
       destination_(destination),
       walk_(walk),
       preserves_metadata_(preserves_metadata),
+      check_symlink_(std::move(check_symlink)),
       memory_limit_(kChunkConcurrency * kCopyChunkBytes) {}
 
 Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry destination) {
+  if (source.attributes.is_symlink() && check_symlink_)
+    QFS_CO_RETURN_IF_ERROR(co_await check_symlink_(source, destination));
   if (!source.attributes.is_directory() && source.attributes.link_count > 1) {
     co_return co_await copy_linked_file(std::move(source), std::move(destination));
   }
@@ -121,12 +124,20 @@ Task<Result<void>> TreeCopy::copy_entry(SourceEntry source, DestinationEntry des
 
 Task<Result<void>> TreeCopy::copy_children(SourceEntry source, std::string path,
                                            InodeId directory_id) {
-  if (!destination_root_) destination_root_ = {.path = path, .directory_id = directory_id};
-  co_return co_await walk_.visit_entries(
+  const bool is_root = !destination_root_;
+  if (is_root) destination_root_ = {.path = path, .directory_id = directory_id};
+  Result<void> result = co_await walk_.visit_entries(
       source_.open_directory(source), [&](const DirectoryEntry& entry) {
         return copy_child(join_path(source.path, entry.name), entry,
                           {join_path(path, entry.name), directory_id, entry.name});
       });
+  if (!is_root) co_return result;
+  for (const auto& [entry, metadata] : std::exchange(postponed_directories_, {})) {
+    Result<void> finished =
+        co_await destination_.finish_directory(entry.path, entry.directory_id, metadata);
+    if (result) result = std::move(finished);
+  }
+  co_return result;
 }
 
 Task<Result<void>> TreeCopy::copy_child(std::string source_path, DirectoryEntry entry,
@@ -174,6 +185,10 @@ Task<Result<InodeId>> TreeCopy::copy_inode(SourceEntry source, DestinationEntry 
     QFS_CO_ASSIGN_OR_RETURN(const InodeId directory_id,
                             co_await destination_.create_directory(destination, metadata));
     QFS_CO_RETURN_IF_ERROR(co_await copy_children(source, destination.path, directory_id));
+    if ((source.attributes.mode & S_IXUSR) == 0 && destination.path != destination_root_->path) {
+      postponed_directories_.push_back({{destination.path, directory_id}, std::move(metadata)});
+      co_return directory_id;
+    }
     QFS_CO_RETURN_IF_ERROR(
         co_await destination_.finish_directory(destination.path, directory_id, metadata));
     co_return directory_id;

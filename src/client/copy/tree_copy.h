@@ -97,10 +97,13 @@ class TreeDestination {
 
 class TreeCopy {
  public:
+  // Its error prevents the copy of a symlink.
+  using SymlinkCheck = std::function<Task<Result<void>>(SourceEntry, DestinationEntry)>;
+
   // With `preserves_metadata`, copies keep owners, modes, times, extended attributes and hard
   // links. Holes are always kept. Errors below the root entry go to `walk`.
   TreeCopy(TreeSource& source, TreeDestination& destination, TreeWalk& walk,
-           bool preserves_metadata);
+           bool preserves_metadata, SymlinkCheck check_symlink = nullptr);
 
   Task<Result<void>> copy_entry(SourceEntry source, DestinationEntry destination);
   // Copies the entries of `source` into an existing directory, which keeps its own metadata.
@@ -126,11 +129,14 @@ class TreeCopy {
   TreeDestination& destination_;
   TreeWalk& walk_;
   const bool preserves_metadata_;
+  const SymlinkCheck check_symlink_;
   // The topmost directory of the destination, whose own id is in `directory_id`.
   std::optional<DestinationEntry> destination_root_;
   // Bounds the bytes of all chunks in progress.
   Semaphore memory_limit_;
   std::map<FileHandle, std::shared_ptr<LinkTarget>> link_targets_;
+  // Directories whose modes would make the paths of `link_targets_` unusable, children first.
+  std::vector<std::pair<DestinationEntry, CopiedMetadata>> postponed_directories_;
 };
 
 }  // namespace quorumfs

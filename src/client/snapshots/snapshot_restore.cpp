@@ -4,26 +4,32 @@
 #include "client/path_resolution.h"
 #include "client/snapshots/snapshot_source.h"
 #include "client/snapshots/snapshots.h"
+#include "client/tree/rollback_detector.h"
 
 namespace quorumfs {
 namespace {
 
 Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapshot,
                              const RestoreRequest& request, EntryLocation entry) {
+  const RollbackDetector rollbacks(client);
   const SnapshotReader reader(client);
   QFS_CO_ASSIGN_OR_RETURN(const SnapshotInode inode,
                           co_await reader.resolve_path(snapshot, request.source_path));
   SourceEntry root{.path = request.source_path};
   QFS_CO_ASSIGN_OR_RETURN(root.attributes, co_await reader.get_attributes(inode));
+  if (entry.requires_directory && !root.attributes.is_directory()) {
+    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", request.source_path);
+  }
 
   SnapshotSource source(client, snapshot);
-  ClusterDestination destination(client, {.preserves_buffering = true,
+  ClusterDestination destination(client, {.preserves_flags = true,
                                           .keeps_equal_files = request.is_resumed,
                                           .replaces_in_place = request.is_resumed,
                                           .removes_other_attributes = true});
   TreeCopy copy(source, destination, walk, /*preserves_metadata=*/true);
-  co_return co_await copy.copy_entry(root,
-                                     {request.destination_path, entry.directory_id, entry.name});
+  QFS_CO_RETURN_IF_ERROR(
+      co_await copy.copy_entry(root, {request.destination_path, entry.directory_id, entry.name}));
+  co_return co_await rollbacks.check_no_rollback();
 }
 
 }  // namespace
