@@ -223,7 +223,7 @@ def test_acl_aliases_of_xfs_are_not_copied(shared_cluster, volume, tmp_path):
         (xfs / "vault").mkdir()
         for name in ["first", "second"]:
             create_file(mounted_volume / "shot" / name)
-            shared_cluster.run_command("mirror", volume, "--name=a", "--to-directory", xfs / "vault")
+            shared_cluster.run_command("mirror", volume, "--name=a", f"--to-directory={xfs}/vault")
         assert read_acl(xfs / "copy/file") == read_acl(xfs / "vault/shot/file") == read_acl(copy)
         assert read_acl(xfs / "vault/shot/second") == read_acl(mounted_volume / "shot/second")
 

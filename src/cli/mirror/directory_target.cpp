@@ -1,7 +1,10 @@
 #include "cli/mirror/directory_target.h"
 
+#include <linux/capability.h>
 #include <sys/file.h>
+#include <sys/syscall.h>
 
+#include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
 #include "common/posix_acl.h"
 #include "io/runtime/blocking_pool.h"
@@ -57,16 +60,29 @@ void add_owner_access(CopiedMetadata& root) {
     acl->second.at(kOwnerPermissionOffset) |= S_IROTH | S_IXOTH;
 }
 
+bool may_search_any_directory() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_DAC_OVERRIDE)) != 0;
+}
+
+// Returns the error of `call(report_omission)`, or else its last omission as kNotSupported.
+template <typename Call>
+Result<void> convert_omission_to_error(Call call) {
+  Result<void> omission;
+  QFS_RETURN_IF_ERROR(call([&](const Error& error) {
+    omission = make_error(ErrorCode::kNotSupported, "{}", error.message);
+  }));
+  return omission;
+}
+
 using OpenResult = Result<std::shared_ptr<OpenFile>>;
 
 class DirectoryTarget final : public MirrorTarget, private TreeDestination {
  public:
-  DirectoryTarget(EventLoop& loop, std::string path, Descriptor root,
-                  LocalEntry::OmissionHandler report_omission)
-      : path_(std::move(path)),
-        root_(std::move(root)),
-        report_omission_(std::move(report_omission)),
-        pool_(loop, kThreadCount) {}
+  DirectoryTarget(EventLoop& loop, std::string path, Descriptor root)
+      : path_(std::move(path)), root_(std::move(root)), pool_(loop, kThreadCount) {}
 
  private:
   // Runs `call(entry)` on a thread.
@@ -94,24 +110,33 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     co_return inode.has_value() && inode->volume_id == volume_id&& is_mounted_inode(path_, *inode);
   }
 
-  Task<Result<bool>> has_entries() override {
-    QFS_CO_ASSIGN_OR_RETURN(auto names, co_await run_on_entry(".", [](const LocalEntry& root) {
-                              return root.list_names(/*max_count=*/2);
-                            }));
-    std::erase(names, kMirrorDirectoryName);
-    co_return !names.empty();
+  Task<Result<std::set<std::string>>> list_names(std::string path) override {
+    QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await run_on_entry(path, &LocalEntry::list_names));
+    co_return std::set(names.begin(), names.end());
   }
 
   Task<Result<void>> lock_target() override {
-    return run_on_entry(kMirrorLockPath, [this](const LocalEntry& entry) -> Result<void> {
-      QFS_RETURN_IF_ERROR(entry.check_call(fsync(root_.get_number()), "fsync the target of"));
-      QFS_ASSIGN_OR_RETURN(Descriptor file, entry.open_inode(O_RDWR | O_CREAT));
-      const int return_value =
-          flock(lock_file_.emplace(std::move(file)).get_number(), LOCK_EX | LOCK_NB);
-      if (return_value == 0 || errno != EWOULDBLOCK) return entry.check_call(return_value, "flock");
-      return make_error(ErrorCode::kBusy, "another run has locked the target");
-    });
+    QFS_CO_RETURN_IF_ERROR(
+        co_await run_on_entry(kMirrorLockPath, [this](const LocalEntry& entry) -> Result<void> {
+          QFS_RETURN_IF_ERROR(entry.check_call(fsync(root_.get_number()), "fsync the target of"));
+          QFS_ASSIGN_OR_RETURN(Descriptor file, entry.open_inode(O_RDWR | O_CREAT));
+          const int return_value =
+              flock(lock_file_.emplace(std::move(file)).get_number(), LOCK_EX | LOCK_NB);
+          if (return_value == 0 || errno != EWOULDBLOCK)
+            return entry.check_call(return_value, "flock");
+          return make_error(ErrorCode::kBusy, "another run has locked the target");
+        }));
+    // A file server can refuse root too.
+    const auto probe_chown = [this](const LocalEntry& entry) -> Result<void> {
+      if (const auto file = entry.create_file())
+        may_change_owners_ = fchown(file->get_number(), geteuid() + 1, -1) == 0;
+      return entry.remove_tree();
+    };
+    co_return co_await run_on_entry(fmt::format("{}/probe", kMirrorDirectoryName), probe_chown);
   }
+
+  Task<Result<void>> verify_lock() override { co_return {}; }
+  Task<Result<void>> check_no_rollback() override { co_return {}; }
 
   Task<void> unlock_target() override { co_return lock_file_.reset(); }
 
@@ -125,10 +150,34 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     });
   }
 
-  Task<Result<uint32_t>> get_file_type(std::string path) override {
-    QFS_CO_ASSIGN_OR_RETURN(const struct stat status,
-                            co_await run_on_entry(path, &LocalEntry::get_status));
-    co_return (status.st_mode & S_IFMT);
+  Task<Result<TargetStatus>> get_status(std::string path) override {
+    return run_on_entry(path, [](const LocalEntry& entry) -> Result<TargetStatus> {
+      QFS_ASSIGN_OR_RETURN(const FileAttributes attributes, entry.get_attributes());
+      return TargetStatus{attributes, attributes.is_directory() && entry.is_mount_point()};
+    });
+  }
+
+  Task<bool> has_metadata(std::string path, FileAttributes attributes,
+                          CopiedMetadata metadata) override {
+    adapt_root_metadata(path, metadata);
+    FileAttributes& source = metadata.attributes;
+    if (attributes.uid != source.uid || attributes.gid != source.gid) {
+      if (may_change_owners_) co_return false;
+      if (!source.is_directory()) source.mode &= ~(S_ISUID | S_ISGID);
+    }
+    if (attributes.mtime_ns != source.mtime_ns ||
+        (attributes.mode != source.mode && !source.is_symlink()))
+      co_return false;
+    std::erase_if(metadata.extended_attributes,
+                  [](const auto& value) { return is_acl_alias(value.first); });
+    co_return co_await run_on_entry(path, [&](const LocalEntry& entry) {
+      return entry.read_extended_attributes(attributes);
+    }) == metadata.extended_attributes;
+  }
+
+  void adapt_root_metadata(const std::string& path, CopiedMetadata& metadata) const {
+    if (path == "." && !(may_change_owners_ && may_search_any_directory()))
+      add_owner_access(metadata);
   }
 
   Task<Result<void>> make_directory_writable(std::string path) override {
@@ -161,55 +210,65 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
   Task<Result<void>> update_contents(std::string path, uint64_t size, RangeSet cleared_ranges,
                                      ContentsWriter write_contents) override {
     const auto open_file = [&](const LocalEntry& entry) -> OpenResult {
-      QFS_RETURN_IF_ERROR(entry.add_permissions(S_IWUSR));
+      // Root's writes would keep the set-id bits of the old version.
+      QFS_ASSIGN_OR_RETURN(const struct stat status, entry.get_status());
+      QFS_RETURN_IF_ERROR(entry.set_mode((status.st_mode & ACCESSPERMS) | S_IWUSR));
       QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_WRONLY));
       auto file = std::make_shared<OpenFile>(entry, std::move(descriptor));
       for (const Range range : cleared_ranges) QFS_RETURN_IF_ERROR(file->clear_range(range));
       return file;
     };
     QFS_CO_ASSIGN_OR_RETURN(const auto file, co_await run_on_entry(path, open_file));
-    co_return co_await write_file(*file, write_contents);
+    co_return co_await write_and_sync(*file, write_contents);
   }
 
   Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) override {
     if (!metadata.is_preserved) co_return {};
-    if (path == ".") add_owner_access(metadata);
+    adapt_root_metadata(path, metadata);
     co_return co_await run_on_entry(path, [&](const LocalEntry& entry) {
-      return entry.set_metadata(metadata, report_omission_);
+      return convert_omission_to_error(
+          [&](const auto& report) { return entry.set_metadata(metadata, report); });
     });
   }
 
-  Task<Result<void>> replace_snapshot(std::string, std::string) override { co_return {}; }
+  Task<Result<void>> replace_snapshots(std::string,
+                                       std::function<bool(const std::string&)>) override {
+    co_return {};
+  }
 
   bool needs_ordered_writes() const override { return true; }
 
   // The contents are durable before the mtime is set, so the next run can rely on that.
   Task<Result<InodeId>> store_file(DestinationEntry destination, CopiedMetadata metadata,
                                    ContentsWriter write_contents) override {
-    const auto create_unless_equal = [&](const LocalEntry& entry) -> OpenResult {
-      if (const auto status = entry.get_status();
-          status && S_ISREG(status->st_mode) &&
-          std::cmp_equal(status->st_size, metadata.attributes.size) &&
-          is_same_time(status->st_mtim, metadata.attributes.mtime_ns)) {
-        return nullptr;
-      }
+    const auto create_file = [&](const LocalEntry& entry) -> OpenResult {
       QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.create_file());
       return std::make_shared<OpenFile>(entry, std::move(descriptor));
     };
-    QFS_CO_ASSIGN_OR_RETURN(auto file,
-                            co_await run_on_entry(destination.path, create_unless_equal));
-    if (file) QFS_CO_RETURN_IF_ERROR(co_await write_file(*file, write_contents));
+    QFS_CO_ASSIGN_OR_RETURN(auto file, co_await run_on_entry(destination.path, create_file));
+    Result<void> written = co_await write_and_sync(*file, write_contents);
+    // The target keeps as much of the file as it can hold.
+    if (has_error(written, ErrorCode::kFileTooLarge))
+      written.error().code = ErrorCode::kNotSupported;
     file.reset();
-    QFS_CO_RETURN_IF_ERROR(co_await update_metadata(destination.path, std::move(metadata)));
-    co_return 0;
+    co_return co_await finish_inode(destination.path, std::move(metadata), std::move(written));
   }
 
   Task<Result<InodeId>> store_special_file(DestinationEntry destination,
                                            CopiedMetadata metadata) override {
-    QFS_CO_RETURN_IF_ERROR(co_await run_on_entry(destination.path, [&](const LocalEntry& entry) {
-      return entry.create_special_file(metadata.attributes, report_omission_);
-    }));
-    QFS_CO_RETURN_IF_ERROR(co_await update_metadata(destination.path, std::move(metadata)));
+    Result<void> created = co_await run_on_entry(destination.path, [&](const LocalEntry& entry) {
+      return convert_omission_to_error([&](const auto& report) {
+        return entry.create_special_file(metadata.attributes, report);
+      });
+    });
+    co_return co_await finish_inode(destination.path, std::move(metadata), std::move(created));
+  }
+
+  Task<Result<InodeId>> finish_inode(std::string path, CopiedMetadata metadata,
+                                     Result<void> creation) {
+    QFS_CO_RETURN_IF_ERROR(ignore_error(ErrorCode::kNotSupported, creation));
+    QFS_CO_RETURN_IF_ERROR(co_await update_metadata(std::move(path), std::move(metadata)));
+    QFS_CO_RETURN_IF_ERROR(creation);
     co_return 0;
   }
 
@@ -231,14 +290,6 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     return update_metadata(std::move(path), std::move(metadata));
   }
 
-  // Every later run would meet the same snapshot, so one user's file must not stop the mirror.
-  Task<Result<void>> write_file(const OpenFile& file, const ContentsWriter& write_contents) {
-    const Result<void> result = co_await write_and_sync(file, write_contents);
-    if (!has_error(result, ErrorCode::kFileTooLarge)) co_return result;
-    report_omission_(result.error());
-    co_return co_await pool_.run_call([&] { return file.sync_contents(); });
-  }
-
   Task<Result<void>> write_and_sync(const OpenFile& file, const ContentsWriter& write_contents) {
     const auto write_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
       co_return co_await pool_.run_call([&] { return file.write_bytes(offset, data.get_view()); });
@@ -249,17 +300,17 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
 
   const std::string path_;
   const Descriptor root_;
-  const LocalEntry::OmissionHandler report_omission_;
+  bool may_change_owners_ = true;
   std::optional<Descriptor> lock_file_;
   BlockingPool pool_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<MirrorTarget>> open_directory_target(
-    EventLoop& loop, const std::string& path, LocalEntry::OmissionHandler report_omission) {
+Result<std::unique_ptr<MirrorTarget>> open_directory_target(EventLoop& loop,
+                                                            const std::string& path) {
   QFS_ASSIGN_OR_RETURN(Descriptor root, Descriptor::open_path(path, O_RDONLY | O_DIRECTORY));
-  return std::make_unique<DirectoryTarget>(loop, path, std::move(root), std::move(report_omission));
+  return std::make_unique<DirectoryTarget>(loop, path, std::move(root));
 }
 
 }  // namespace quorumfs

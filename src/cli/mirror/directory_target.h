@@ -7,8 +7,8 @@
 namespace quorumfs {
 
 // Returns the existing directory `path` of this machine. Like cp, it keeps owners only if the
-// process may change them. `report_omission` runs on other threads.
-Result<std::unique_ptr<MirrorTarget>> open_directory_target(
-    EventLoop& loop, const std::string& path, LocalEntry::OmissionHandler report_omission);
+// process may change them.
+Result<std::unique_ptr<MirrorTarget>> open_directory_target(EventLoop& loop,
+                                                            const std::string& path);
 
 }  // namespace quorumfs

@@ -8,6 +8,8 @@
 #include <filesystem>
 
 #include "cli/files/local_file.h"
+#include "cli/files/local_tree.h"
+#include "client/mirror/mirror_target.h"
 #include "common/extended_attribute_names.h"
 
 namespace quorumfs {
@@ -64,6 +66,37 @@ Result<struct stat> LocalEntry::get_status() const {
   return status;
 }
 
+std::string LocalEntry::get_process_path() const {
+  return get_descriptor_path(get_directory()) + get_name();
+}
+
+Result<FileAttributes> LocalEntry::get_attributes() const {
+  QFS_ASSIGN_OR_RETURN(const struct stat status, get_status());
+  FileAttributes attributes = convert_status(status);
+  attributes.device_number = status.st_rdev;
+  std::error_code error;
+  if (attributes.is_symlink())
+    attributes.symlink_target = std::filesystem::read_symlink(get_process_path(), error);
+  if (error) return make_system_error(error.value(), "readlink " + path_);
+  return attributes;
+}
+
+bool LocalEntry::is_mount_point() const {
+  struct statx status{};
+  return path_ != "." &&
+         statx(get_directory(), get_name(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+Result<ExtendedAttributes> LocalEntry::read_extended_attributes(
+    const FileAttributes& attributes) const {
+  QFS_ASSIGN_OR_RETURN(ExtendedAttributes values,
+                       read_all_extended_attributes({get_process_path(), attributes}));
+  std::erase_if(values,
+                [](const auto& value) { return !is_supported_attribute_name(value.first); });
+  return values;
+}
+
 Result<Descriptor> LocalEntry::open_inode(int flags) const {
   Descriptor inode(openat(get_directory(), get_name(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC,
                           S_IRUSR | S_IWUSR));
@@ -71,13 +104,13 @@ Result<Descriptor> LocalEntry::open_inode(int flags) const {
   return inode;
 }
 
-Result<std::vector<std::string>> LocalEntry::list_names(size_t max_count) const {
+Result<std::vector<std::string>> LocalEntry::list_names() const {
   QFS_ASSIGN_OR_RETURN(const Descriptor directory, open_inode(O_PATH | O_DIRECTORY));
   std::vector<std::string> names;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(get_descriptor_path(directory.get_number()),
                                                  error);
-       !error && entry != end(entry) && names.size() < max_count; entry.increment(error)) {
+       !error && entry != end(entry); entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
   if (error) return make_system_error(error.value(), "list " + path_);
@@ -152,12 +185,21 @@ Result<void> LocalEntry::unlink_recursively() const {
   const int return_value = unlinkat(get_directory(), get_name(), 0);
   if (return_value == 0 || errno == ENOENT) return {};
   if (errno != EISDIR) return check_call(return_value, "unlink");
+  if (is_mount_point())
+    return make_error(ErrorCode::kBusy, "{} in the target is another file system", path_);
   QFS_RETURN_IF_ERROR(add_permissions(S_IRWXU));
-  QFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_names(SIZE_MAX));
+  QFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_names());
+  if (std::ranges::count(names, kMirrorDirectoryName) > 0)
+    return make_error(ErrorCode::kBusy,
+                      "{} in the target is another mirror; remove it if that has ended", path_);
   QFS_ASSIGN_OR_RETURN(Descriptor opened, open_inode(O_PATH | O_DIRECTORY));
   const auto directory = std::make_shared<Descriptor>(std::move(opened));
-  for (const std::string& name : names)
-    QFS_RETURN_IF_ERROR(LocalEntry(directory, path_ + '/' + name).unlink_recursively());
+  Result<void> result;
+  for (const std::string& name : names) {
+    if (auto removed = LocalEntry(directory, path_ + '/' + name).unlink_recursively(); !removed)
+      result = std::move(removed);
+  }
+  QFS_RETURN_IF_ERROR(result);
   return check_call(unlinkat(get_directory(), get_name(), AT_REMOVEDIR), "rmdir");
 }
 
@@ -169,7 +211,7 @@ Result<void> LocalEntry::sync_directory() const {
 
 Result<void> LocalEntry::set_extended_attributes(const ExtendedAttributes& attributes,
                                                  const OmissionHandler& report_omission) const {
-  const std::string path = get_descriptor_path(get_directory()) + get_name();
+  const std::string path = get_process_path();
   std::array<char, XATTR_LIST_MAX> buffer;
   ssize_t length = llistxattr(path.c_str(), buffer.data(), buffer.size());
   if (length < 0 && errno == ENOTSUP) length = 0;
@@ -179,12 +221,13 @@ Result<void> LocalEntry::set_extended_attributes(const ExtendedAttributes& attri
       absl::StrSplit(std::string(buffer.data(), length), '\0', absl::SkipEmpty());
   for (const std::string& name : old_names) {
     // The others belong to this machine, like the labels of SELinux.
-    if (!is_supported_attribute_name(name)) continue;
+    if (!is_supported_attribute_name(name) || is_acl_alias(name)) continue;
     QFS_RETURN_IF_ERROR(check_call(lremovexattr(path.c_str(), name.c_str()), "removexattr"));
   }
   // In this order, an ACL removes the owner's write permission only after the "user." attributes.
   for (auto attribute = attributes.rbegin(); attribute != attributes.rend(); ++attribute) {
     const auto& [name, value] = *attribute;
+    if (is_acl_alias(name)) continue;
     const bool had_space = has_free_space(get_directory());
     if (lsetxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) == 0) continue;
     const int errno_value = errno;
@@ -212,7 +255,8 @@ Result<void> LocalEntry::set_metadata(const CopiedMetadata& metadata,
   };
   mode_t mode = attributes.mode;
   if (change_owner(attributes.uid) != 0) {
-    if (errno != EPERM || geteuid() == 0) return check_call(-1, "chown");
+    // EINVAL is for an id that the user namespace lacks.
+    if (errno != EPERM && errno != EINVAL) return check_call(-1, "chown");
     change_owner(-1);
     if (!attributes.is_directory()) mode &= ~(S_ISUID | S_ISGID);
   }

@@ -18,8 +18,15 @@ class LocalEntry {
 
   Result<struct stat> get_status() const;
   Result<Descriptor> open_inode(int flags) const;
-  // Of a directory. It stops after `max_count` names.
-  Result<std::vector<std::string>> list_names(size_t max_count) const;
+  // Of a directory.
+  Result<std::vector<std::string>> list_names() const;
+  // With the target of a symlink.
+  Result<FileAttributes> get_attributes() const;
+  // Whether this directory is on another file system than its parent.
+  bool is_mount_point() const;
+  // Only those that a mirror copies.
+  Result<ExtendedAttributes> read_extended_attributes(const FileAttributes& attributes) const;
+  Result<void> set_mode(mode_t mode) const;
   // Adds the `permissions` of the owner that the inode lacks.
   Result<void> add_permissions(mode_t permissions) const;
 
@@ -47,7 +54,7 @@ class LocalEntry {
 
   int get_directory() const { return directory_->get_number(); }
   const char* get_name() const { return path_.c_str() + (path_.rfind('/') + 1); }
-  Result<void> set_mode(mode_t mode) const;
+  std::string get_process_path() const;
   Result<void> set_extended_attributes(const ExtendedAttributes& attributes,
                                        const OmissionHandler& report_omission) const;
   Result<void> unlink_recursively() const;

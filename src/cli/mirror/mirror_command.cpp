@@ -1,5 +1,3 @@
-#include <atomic>
-
 #include "cli/files/tree_operation.h"
 #include "cli/mirror/directory_target.h"
 #include "cli/output.h"
@@ -23,12 +21,19 @@ class MirrorCommand final : public SnapshotCommand {
                                               "The client configuration of the target's cluster");
     config->needs(app.add_option("--to-volume", target_volume_path_, "A volume of that cluster")
                       ->needs(config));
+    CLI::Option* trust = app.add_flag("--trust-target", mirror_.trusts_target,
+                                      "Compare only the entries that have changed in the source. "
+                                      "Faster, but a change of the target goes unnoticed");
+    app.add_flag("--copy-all", mirror_.copies_all,
+                 "Copy every file again, also if the target's snapshot is deleted or damaged")
+        ->excludes(trust);
     options_.add_progress_options(app);
     add_json_flag(app, is_json_);
   }
 
   Task<Result<void>> run_on_volume(Client& client, VolumeId volume_id) override {
     mirror_.volume_id = volume_id;
+    mirror_.report_failure = print_entry_error;
     if (!options_.is_quiet) {
       mirror_.report_phase = [](const std::string& text) {
         fmt::print(stderr, "{}\n", escape_name(text));
@@ -39,18 +44,8 @@ class MirrorCommand final : public SnapshotCommand {
   }
 
   Task<Result<void>> mirror_to_directory(EventLoop& loop, Client& client) {
-    std::atomic<uint64_t> omission_count = 0;
-    QFS_CO_ASSIGN_OR_RETURN(
-        const auto target, open_directory_target(loop, *target_directory_, [&](const Error& error) {
-          print_entry_error(error);
-          ++omission_count;
-        }));
-    QFS_CO_RETURN_IF_ERROR(co_await update_target(client, *target));
-    if (omission_count == 0) co_return {};
-    co_return make_error(ErrorCode::kNotSupported,
-                         "the run is complete, but the target refused {} extended attributes, "
-                         "special files or file sizes",
-                         omission_count.load());
+    QFS_CO_ASSIGN_OR_RETURN(const auto target, open_directory_target(loop, *target_directory_));
+    co_return co_await update_target(client, *target);
   }
 
   Task<Result<void>> mirror_to_volume(EventLoop& loop, Client& client) {

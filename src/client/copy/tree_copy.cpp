@@ -186,7 +186,8 @@ Task<Result<InodeId>> TreeCopy::copy_inode(SourceEntry source, DestinationEntry 
                             co_await destination_.create_directory(destination, metadata));
     QFS_CO_RETURN_IF_ERROR(co_await copy_children(source, destination.path, directory_id));
     if ((source.attributes.mode & S_IXUSR) == 0 && destination.path != destination_root_->path) {
-      postponed_directories_.push_back({{destination.path, directory_id}, std::move(metadata)});
+      postponed_directories_.emplace_back(DestinationEntry{destination.path, directory_id},
+                                          std::move(metadata));
       co_return directory_id;
     }
     QFS_CO_RETURN_IF_ERROR(

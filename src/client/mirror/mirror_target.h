@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/copy/tree_copy.h"
 
 namespace quorumfs {
@@ -8,53 +10,82 @@ namespace quorumfs {
 inline constexpr char kMirrorDirectoryName[] = ".quorumfs-mirror";
 inline constexpr char kMirrorLockPath[] = ".quorumfs-mirror/lock";
 inline constexpr char kMirrorStatePath[] = ".quorumfs-mirror/state";
-inline constexpr size_t kMaxMirrorStateBytes = 16 << 10;
+inline constexpr char kMirrorStagingPath[] = ".quorumfs-mirror/staging";
+// A source that is itself a mirror's target has the reserved name too.
+inline constexpr char kSourceMirrorPath[] = ".quorumfs-mirror/source";
+inline constexpr size_t kMaxMirrorStateBytes = 1 << 20;
+
+struct TargetStatus {
+  // Whether a regular file has the size and mtime of `source`, or another inode its type and value.
+  bool resembles_source(const FileAttributes& source) const {
+    if ((attributes.mode & S_IFMT) != (source.mode & S_IFMT)) return false;
+    if (source.is_regular_file())
+      return attributes.size == source.size && attributes.mtime_ns == source.mtime_ns;
+    return attributes.symlink_target == source.symlink_target &&
+           attributes.device_number == source.device_number;
+  }
+
+  FileAttributes attributes;
+  // It is the root of another volume or file system, which a mirror never changes.
+  bool is_foreign = false;
+};
 
 // The tree that a mirror writes to. Paths are relative to its root, which is ".", and lead through
 // no symlink. A change is durable when its method returns, except that a new entry is durable only
 // after update_metadata() or finish_directory() of its directory.
-// Errors of each method with a path: kNotFound.
+// Errors of each method with a path: kNotFound; kNotSupported from one that stores an inode or its
+// metadata, if it has stored all that the target can hold.
 class MirrorTarget {
  public:
   virtual ~MirrorTarget() = default;
 
-  // It creates no temporary entries, and keeps a file that has the size and mtime of its source.
+  // It creates no temporary entries.
   virtual TreeDestination& get_destination() = 0;
   // Returns the argument for get_destination(). The entry need not exist.
   virtual Task<Result<DestinationEntry>> locate_entry(std::string path) = 0;
 
   // Returns whether the root is in that volume of the cluster of `source`.
   virtual Task<Result<bool>> is_in_volume(Client& source, VolumeId volume_id) = 0;
-  // Ignores kMirrorDirectoryName.
-  virtual Task<Result<bool>> has_entries() = 0;
   // Creates and locks kMirrorLockPath, until unlock_target(). Errors: kBusy.
   virtual Task<Result<void>> lock_target() = 0;
   virtual Task<void> unlock_target() = 0;
+  // Fails once the lock has expired.
+  virtual Task<Result<void>> verify_lock() = 0;
+  // Fails if a restore or recovery of the target may have undone a change by this object.
+  virtual Task<Result<void>> check_no_rollback() = 0;
   virtual Task<Result<std::string>> read_state_file() = 0;
 
-  // Returns the S_IFMT bits.
-  virtual Task<Result<uint32_t>> get_file_type(std::string path) = 0;
+  virtual Task<Result<TargetStatus>> get_status(std::string path) = 0;
+  virtual Task<Result<std::set<std::string>>> list_names(std::string path) = 0;
+  // Returns whether update_metadata() would change nothing but the atime, and succeed.
+  virtual Task<bool> has_metadata(std::string path, FileAttributes attributes,
+                                  CopiedMetadata metadata) = 0;
   // Lets this process change the directory's entries, until its metadata is set again.
   virtual Task<Result<void>> make_directory_writable(std::string path) = 0;
   virtual Task<Result<void>> rename_entry(std::string old_path, std::string new_path) = 0;
   // Makes `path` a hard link to the inode of `existing_path`.
   virtual Task<Result<void>> link_entry(std::string existing_path, std::string path) = 0;
+  // Errors: kBusy for another volume, file system or mirror, which keeps its contents.
   virtual Task<Result<void>> remove_tree(std::string path) = 0;
   // Resizes the file, makes `cleared_ranges` holes and stores the data of `write_contents`.
-  // Errors: kNotSupported if the file can only be replaced.
   virtual Task<Result<void>> update_contents(std::string path, uint64_t size,
                                              RangeSet cleared_ranges,
                                              TreeDestination::ContentsWriter write_contents) = 0;
   // Also removes the extended attributes that `metadata` lacks.
   virtual Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) = 0;
 
-  // If the target has snapshots, takes `new_name` and deletes `old_name`. Idempotent.
-  virtual Task<Result<void>> replace_snapshot(std::string old_name, std::string new_name) = 0;
+  // If the target has snapshots, takes `new_name` and deletes the obsolete ones. Idempotent.
+  virtual Task<Result<void>> replace_snapshots(
+      std::string new_name, std::function<bool(const std::string&)> is_obsolete) = 0;
 };
 
 // For the repetition of a step that an interrupted run has completed.
 inline Result<void> ignore_error(ErrorCode code, Result<void> result) {
   return has_error(result, code) ? Result<void>() : std::move(result);
+}
+
+inline bool is_space_error(const Result<void>& result) {
+  return has_error(result, ErrorCode::kNoSpace) || has_error(result, ErrorCode::kQuotaExceeded);
 }
 
 // Accepts an existing directory.

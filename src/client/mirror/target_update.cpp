@@ -1,14 +1,10 @@
 #include "client/mirror/target_update.h"
 
-#include "client/path_resolution.h"
+#include "client/transient_error.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {
-
-constexpr char kStagingPath[] = ".quorumfs-mirror/staging";
-// A source that is itself a mirror's target has the reserved name too.
-constexpr char kSourceMirrorPath[] = ".quorumfs-mirror/source";
 
 std::string map_reserved_name(const std::string& path) {
   const std::string_view first_name = std::string_view(path).substr(0, path.find('/'));
@@ -18,7 +14,7 @@ std::string map_reserved_name(const std::string& path) {
 
 // Its prefix exempts it from map_reserved_name().
 std::string get_staged_path(InodeId inode_id) {
-  return fmt::format("./{}/{}", kStagingPath, inode_id);
+  return fmt::format("./{}/{}", kMirrorStagingPath, inode_id);
 }
 
 // Returns a link that both snapshots have.
@@ -35,37 +31,47 @@ bool needs_staging(const DiffInode& inode) {
          find_kept_link(inode) == nullptr;
 }
 
+// Returns the links of the regular files that only the new snapshot has.
+std::map<DiffLink, InodeId> list_new_file_links(const SnapshotDiff& diff) {
+  std::map<DiffLink, InodeId> links;
+  for (const auto& [inode_id, inode] : diff.inodes) {
+    if (!S_ISREG(inode.file_type) || !inode.links[kOldSide].empty()) continue;
+    for (const DiffLink& link : inode.links[kNewSide]) links[link] = inode_id;
+  }
+  return links;
+}
+
 }  // namespace
 
-TargetUpdate::TargetUpdate(Client& client, const SnapshotDiff& diff, MirrorTarget& target,
-                           TreeWalk& walk)
-    : client_(client),
-      diff_(diff),
-      root_id_(get_volume_root_id(diff.snapshots.volume_id)),
-      target_(target),
-      walk_(walk),
-      source_(client, {diff.snapshots.volume_id, diff.snapshots.new_id}),
-      copy_(source_, target.get_destination(), walk, /*preserves_metadata=*/true) {}
+TargetUpdate::TargetUpdate(MirrorPass& pass, bool is_resumed)
+    : pass_(pass),
+      diff_(pass.diff),
+      root_id_(get_volume_root_id(diff_.snapshots.volume_id)),
+      target_(pass.target),
+      is_resumed_(is_resumed),
+      source_(pass.client, {diff_.snapshots.volume_id, diff_.snapshots.new_id}),
+      copy_(source_, target_.get_destination(), pass.walk, /*preserves_metadata=*/true) {}
 
 Task<Result<void>> TargetUpdate::stage_moved_inodes() {
-  QFS_CO_RETURN_IF_ERROR(co_await create_private_directory(target_, kStagingPath));
   QFS_CO_RETURN_IF_ERROR(co_await process_items(
       list_directories(kOldSide), Order::kParentsFirst,
-      [&](const Item& item) -> Task<Result<void>> {
-        co_return ignore_error(ErrorCode::kNotFound,
-                               co_await target_.make_directory_writable(item.path));
-      }));
+      [&](const Item& item) { return target_.make_directory_writable(item.path); }));
   std::vector<Item> items;
   for (const auto& [inode_id, inode] : diff_.inodes) {
-    if (needs_staging(inode))
-      items.push_back({inode_id, get_target_path(kOldSide, *inode.links[kOldSide].begin())});
+    if (!needs_staging(inode)) continue;
+    const DiffLink& link = *inode.links[kOldSide].begin();
+    items.push_back({inode_id, get_target_path(kOldSide, link), link});
   }
-  co_return co_await process_items(
-      std::move(items), Order::kChildrenFirst, [&](const Item& item) -> Task<Result<void>> {
-        co_return ignore_error(
-            ErrorCode::kNotFound,
-            co_await target_.rename_entry(item.path, get_staged_path(item.inode_id)));
-      });
+  const Result<void> staging = co_await create_private_directory(target_, kMirrorStagingPath);
+  const auto stage_inode = [&](const Item& item) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(staging);
+    co_return ignore_error(ErrorCode::kNotFound, co_await target_.rename_entry(
+                                                     item.path, get_staged_path(item.inode_id)));
+  };
+  QFS_CO_ASSIGN_OR_RETURN(
+      items, co_await process_items(std::move(items), Order::kChildrenFirst, stage_inode));
+  mark_successors_stale(items);
+  co_return {};
 }
 
 Task<Result<void>> TargetUpdate::remove_old_links() {
@@ -74,6 +80,7 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
     if (S_ISDIR(inode.file_type) && needs_staging(inode))
       staged_paths[inode_id] = get_staged_path(inode_id);
   }
+  const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> items;
   for (const auto& [inode_id, inode] : diff_.inodes) {
     std::vector<DiffLink> links = inode.list_exclusive_links(kOldSide);
@@ -82,66 +89,78 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
       const bool is_in_deleted_directory =
           link.directory_id != root_id_ &&
           diff_.inodes.at(link.directory_id).links[kNewSide].empty();
-      if (!is_in_deleted_directory)
-        items.push_back({inode_id, get_target_path(kOldSide, link, staged_paths)});
+      // A replaced file stays until its successor is copied, which may have lost its data.
+      if (!is_in_deleted_directory && !(S_ISREG(inode.file_type) && new_file_links.contains(link)))
+        items.push_back({inode_id, get_target_path(kOldSide, link, staged_paths), link});
     }
   }
-  co_return co_await process_items(
-      std::move(items), Order::kAny, [&](const Item& item) -> Task<Result<void>> {
-        walk_.add_to_entry_count(1);
-        co_return ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(item.path));
-      });
+  const auto remove_link = [&](const Item& item) -> Task<Result<void>> {
+    pass_.walk.add_to_entry_count(1);
+    co_return ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(item.path));
+  };
+  QFS_CO_ASSIGN_OR_RETURN(items,
+                          co_await process_items(std::move(items), Order::kAny, remove_link));
+  mark_successors_stale(items);
+  co_return {};
 }
 
 Task<Result<void>> TargetUpdate::add_new_links() {
-  QFS_CO_RETURN_IF_ERROR(co_await create_private_directory(target_, kStagingPath));
-  QFS_CO_RETURN_IF_ERROR(
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<Item> failed_directories,
       co_await process_items(list_directories(kNewSide), Order::kParentsFirst,
                              std::bind_front(&TargetUpdate::place_directory, this)));
+  for (const Item& item : failed_directories) pass_.stale_inode_ids.insert(item.inode_id);
+  const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> files;
   for (const auto& [inode_id, inode] : diff_.inodes) {
-    if (S_ISDIR(inode.file_type) || inode.links[kNewSide].empty()) continue;
+    for (const DiffLink& link : inode.links[kOldSide]) {
+      if (new_file_links.contains(link)) pass_.stale_inode_ids.insert(new_file_links.at(link));
+    }
+    if (S_ISDIR(inode.file_type) || inode.links[kOldSide].empty() || inode.links[kNewSide].empty())
+      continue;
     const DiffLink* link = find_kept_link(inode);
     if (link == nullptr) link = &*inode.links[kNewSide].begin();
     files.push_back({inode_id, get_target_path(kNewSide, *link)});
   }
-  QFS_CO_RETURN_IF_ERROR(co_await process_items(std::move(files), Order::kAny,
-                                                std::bind_front(&TargetUpdate::place_file, this)));
-  QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(kStagingPath));
-  co_return co_await process_items(list_directories(kNewSide), Order::kChildrenFirst,
-                                   std::bind_front(&TargetUpdate::update_metadata, this));
+  QFS_CO_ASSIGN_OR_RETURN(files,
+                          co_await process_items(std::move(files), Order::kAny,
+                                                 std::bind_front(&TargetUpdate::place_file, this)));
+  for (const Item& item : files) pass_.stale_inode_ids.insert(item.inode_id);
+  co_return {};
 }
 
-Task<Result<void>> TargetUpdate::copy_volume() {
-  const Item root{root_id_, "."};
-  QFS_CO_ASSIGN_OR_RETURN(const SourceEntry root_entry, co_await find_source(root));
-  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(root.path));
-  const auto copy_child = [&](DirectoryEntry entry) -> Task<Result<void>> {
-    SourceEntry source{.path = entry.name};
-    QFS_CO_ASSIGN_OR_RETURN(source.attributes, co_await source_.get_attributes(entry.name, entry));
-    QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry destination,
-                            co_await target_.locate_entry(map_reserved_name(entry.name)));
-    co_return co_await copy_.copy_entry(source, destination);
-  };
-  QFS_CO_RETURN_IF_ERROR(walk_.get_result(
-      co_await walk_.visit_entries(source_.open_directory(root_entry), copy_child)));
-  co_return co_await update_metadata(root);
-}
-
-Task<Result<void>> TargetUpdate::process_items(std::vector<Item> items, Order order,
-                                               ItemHandler handler) {
+Task<Result<std::vector<TargetUpdate::Item>>> TargetUpdate::process_items(std::vector<Item> items,
+                                                                          Order order,
+                                                                          ItemHandler handler) {
   std::map<ptrdiff_t, std::vector<Item>> levels;
   for (Item& item : std::exchange(items, {})) {
     const ptrdiff_t depth =
         order == Order::kAny || item.path == "." ? 0 : 1 + std::ranges::count(item.path, '/');
     levels[order == Order::kChildrenFirst ? -depth : depth].push_back(std::move(item));
   }
+  std::vector<Item> failed_items;
+  const auto process_item = [&](const Item& item) -> Task<Result<void>> {
+    const Result<void> result = co_await handler(item);
+    if (result || is_transient_error(result.error())) co_return result;
+    failed_items.push_back(item);
+    co_return co_await pass_.check_no_outage(result.error());
+  };
   for (const auto& level : levels) {
     QFS_CO_RETURN_IF_ERROR(
-        co_await run_until_error(level.second.size(), walk_.get_file_concurrency(),
-                                 [&](size_t index) { return handler(level.second[index]); }));
+        co_await run_until_error(level.second.size(), pass_.walk.get_file_concurrency(),
+                                 [&](size_t index) { return process_item(level.second[index]); }));
   }
-  co_return {};
+  co_return failed_items;
+}
+
+void TargetUpdate::mark_successors_stale(const std::vector<Item>& items) {
+  std::set<DiffLink> old_links;
+  for (const Item& item : items) old_links.insert(item.link);
+  for (const auto& [inode_id, inode] : diff_.inodes) {
+    for (const DiffLink& link : inode.links[kNewSide]) {
+      if (old_links.contains(link)) pass_.stale_inode_ids.insert(inode_id);
+    }
+  }
 }
 
 std::string TargetUpdate::get_target_path(
@@ -158,102 +177,77 @@ std::vector<TargetUpdate::Item> TargetUpdate::list_directories(DiffSide side) co
   return items;
 }
 
-Task<Result<SourceEntry>> TargetUpdate::find_source(const Item& item) {
-  const DirectoryEntry entry{.inode_id = item.inode_id,
-                             .is_volume_root = item.inode_id != root_id_ &&
-                                               diff_.inodes.at(item.inode_id).is_nested_volume};
-  SourceEntry source{.path = item.path};
-  QFS_CO_ASSIGN_OR_RETURN(source.attributes, co_await source_.get_attributes(item.path, entry));
-  co_return source;
-}
-
-Task<Result<void>> TargetUpdate::copy_new_file(const Item& item) {
-  QFS_CO_ASSIGN_OR_RETURN(SourceEntry source, co_await find_source(item));
-  // place_file() adds the other links.
-  source.attributes.link_count = 1;
-  QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await target_.locate_entry(item.path));
-  co_return co_await copy_.copy_entry(source, entry);
-}
-
-// The next run would take a partial copy at `item.path` for the old version.
-Task<Result<void>> TargetUpdate::replace_with_copy(const Item& item) {
-  const std::string copy_path = get_staged_path(item.inode_id) + ".copy";
-  QFS_CO_ASSIGN_OR_RETURN(const SourceEntry source, co_await find_source(item));
-  QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await target_.locate_entry(copy_path));
-  // A TreeCopy remembers the paths of hard links, which the rename invalidates. The mutex bounds
-  // the memory of these copies.
-  const auto permit = co_await replacement_mutex_.acquire();
-  TreeCopy copy(source_, target_.get_destination(), walk_, /*preserves_metadata=*/true);
-  QFS_CO_RETURN_IF_ERROR(walk_.get_result(co_await copy.copy_entry(source, entry)));
-  co_return co_await target_.rename_entry(copy_path, item.path);
-}
-
 Task<Result<bool>> TargetUpdate::place_existing_inode(const Item& item) {
-  const Result<uint32_t> file_type = co_await target_.get_file_type(item.path);
-  if (file_type == diff_.inodes.at(item.inode_id).file_type) co_return true;
-  if (!has_error(file_type, ErrorCode::kNotFound)) {
-    QFS_CO_RETURN_IF_ERROR(file_type);
+  const Result<TargetStatus> status = co_await target_.get_status(item.path);
+  if (status && (status->attributes.mode & S_IFMT) == diff_.inodes.at(item.inode_id).file_type)
+    co_return true;
+  if (!has_error(status, ErrorCode::kNotFound)) {
+    QFS_CO_RETURN_IF_ERROR(status);
     QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(item.path));
   }
   const Result<void> renamed =
       co_await target_.rename_entry(get_staged_path(item.inode_id), item.path);
-  if (renamed) co_return true;
   QFS_CO_RETURN_IF_ERROR(ignore_error(ErrorCode::kNotFound, renamed));
-  QFS_CO_RETURN_IF_ERROR(co_await replace_with_copy(item));
-  co_return false;
+  co_return renamed.has_value();
 }
 
 Task<Result<void>> TargetUpdate::place_directory(const Item& item) {
   if (item.inode_id != root_id_) {
-    walk_.add_to_entry_count(1);
-    if (diff_.inodes.at(item.inode_id).links[kOldSide].empty())
-      co_return co_await create_private_directory(target_, item.path);
-    QFS_CO_RETURN_IF_ERROR(co_await place_existing_inode(item));
+    pass_.walk.add_to_entry_count(1);
+    QFS_CO_ASSIGN_OR_RETURN(const bool exists, co_await place_existing_inode(item));
+    if (!exists) co_return co_await create_private_directory(target_, item.path);
   }
   co_return co_await target_.make_directory_writable(item.path);
 }
 
-// It also renews the kept links, because the first run copies each link separately if the
-// snapshot's link count lacks one.
 Task<Result<void>> TargetUpdate::place_file(const Item& item) {
   const DiffInode& inode = diff_.inodes.at(item.inode_id);
-  if (inode.links[kOldSide].empty()) {
-    QFS_CO_RETURN_IF_ERROR(co_await copy_new_file(item));
-  } else {
-    QFS_CO_ASSIGN_OR_RETURN(const bool is_old_version, co_await place_existing_inode(item));
-    if (is_old_version && inode.is_changed) QFS_CO_RETURN_IF_ERROR(co_await update_file(item));
+  QFS_CO_ASSIGN_OR_RETURN(const bool exists, co_await place_existing_inode(item));
+  if (!exists) co_return {};
+  if (inode.is_changed && S_ISREG(inode.file_type) &&
+      !pass_.stale_inode_ids.contains(item.inode_id)) {
+    if (const Result<void> updated = co_await update_file(item); !updated) {
+      pass_.stale_inode_ids.insert(item.inode_id);
+      co_return co_await pass_.check_no_outage(updated.error());
+    }
   }
   for (const DiffLink& link : inode.links[kNewSide]) {
     const std::string path = get_target_path(kNewSide, link);
     if (path != item.path) QFS_CO_RETURN_IF_ERROR(co_await target_.link_entry(item.path, path));
-    walk_.add_to_entry_count(1);
+    pass_.walk.add_to_entry_count(1);
   }
   co_return {};
 }
 
 Task<Result<void>> TargetUpdate::update_file(const Item& item) {
-  if (!S_ISREG(diff_.inodes.at(item.inode_id).file_type)) co_return co_await update_metadata(item);
-  QFS_CO_ASSIGN_OR_RETURN(const SourceEntry source, co_await find_source(item));
-  QFS_CO_ASSIGN_OR_RETURN(const ContentsDiff contents,
-                          co_await compare_contents(client_, diff_.snapshots, item.inode_id));
-  const uint64_t size = source.attributes.size;
-  const std::unique_ptr<SourceFile> file = source_.open_ranges(source, contents.written_ranges);
-  const Result<void> updated = co_await target_.update_contents(
-      item.path, size, contents.cleared_ranges.get_intersection(Range{0, size}),
-      [&](TreeDestination::ChunkSink sink) {
-        return copy_.copy_contents(*file, size, std::move(sink));
-      });
-  if (has_error(updated, ErrorCode::kNotSupported)) co_return co_await replace_with_copy(item);
-  QFS_CO_RETURN_IF_ERROR(updated);
-  co_return co_await update_metadata(item);
-}
+  const DirectoryEntry entry{.inode_id = item.inode_id};
+  SourceEntry source{.path = item.path};
+  QFS_CO_ASSIGN_OR_RETURN(source.attributes, co_await source_.get_attributes(item.path, entry));
+  SnapshotSource old_source(pass_.client, {diff_.snapshots.volume_id, diff_.snapshots.old_id});
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes old_attributes,
+                          co_await old_source.get_attributes(item.path, entry));
+  QFS_CO_ASSIGN_OR_RETURN(const TargetStatus status, co_await target_.get_status(item.path));
+  if (!status.resembles_source(old_attributes) &&
+      !(is_resumed_ && status.resembles_source(source.attributes)))
+    co_return make_error(ErrorCode::kConflict, "{} is not the old version", item.path);
 
-Task<Result<void>> TargetUpdate::update_metadata(const Item& item) {
-  QFS_CO_ASSIGN_OR_RETURN(const SourceEntry source, co_await find_source(item));
+  QFS_CO_ASSIGN_OR_RETURN(const ContentsDiff contents,
+                          co_await compare_contents(pass_.client, diff_.snapshots, item.inode_id));
+  const uint64_t size = source.attributes.size;
+  const RangeSet cleared_ranges = contents.cleared_ranges.get_intersection(Range{0, size});
+  if (size != status.attributes.size || !cleared_ranges.empty() ||
+      !contents.written_ranges.empty()) {
+    const std::unique_ptr<SourceFile> file = source_.open_ranges(source, contents.written_ranges);
+    QFS_CO_RETURN_IF_ERROR(co_await target_.update_contents(
+        item.path, size, cleared_ranges, [&](TreeDestination::ChunkSink sink) {
+          return copy_.copy_contents(*file, size, std::move(sink));
+        }));
+  }
   CopiedMetadata metadata{.attributes = source.attributes, .is_preserved = true};
   QFS_CO_ASSIGN_OR_RETURN(metadata.extended_attributes,
                           co_await source_.read_extended_attributes(source));
-  co_return co_await target_.update_metadata(item.path, std::move(metadata));
+  co_return ignore_error(ErrorCode::kNotSupported,
+                         co_await target_.update_metadata(item.path, std::move(metadata)));
 }
 
 }  // namespace quorumfs

@@ -1,57 +1,57 @@
 #pragma once
 
-#include "client/mirror/mirror_target.h"
-#include "client/snapshots/snapshot_diff.h"
+#include "client/mirror/mirror_pass.h"
 #include "client/snapshots/snapshot_source.h"
 
 namespace quorumfs {
 
-// Changes a mirror's target from the old snapshot of a diff to the new one. Each public method is a
-// phase, which can be repeated after an interruption until the next one has started.
+// Repeats the moves, removals and writes of a diff in a mirror's target, so that TargetComparison
+// need not copy their data again. Each public method is a phase, which can be repeated after an
+// interruption until the next one has started. An entry that fails is left to TargetComparison.
 class TargetUpdate {
  public:
-  TargetUpdate(Client& client, const SnapshotDiff& diff, MirrorTarget& target, TreeWalk& walk);
+  // `is_resumed` if an earlier run may have done a part of the phases.
+  TargetUpdate(MirrorPass& pass, bool is_resumed);
 
   // Renames each inode that loses all its links and gains others into the staging directory.
   Task<Result<void>> stage_moved_inodes();
   Task<Result<void>> remove_old_links();
-  // By then, an entry that exists at a new path is the right inode, or a partial copy of it.
+  // By then, an entry that exists at a new path is the right inode, a partial copy of it, or stale.
   Task<Result<void>> add_new_links();
-  // Replaces the three phases in the first run, and uses only the ids of the diff's snapshots.
-  Task<Result<void>> copy_volume();
 
  private:
   struct Item {
     InodeId inode_id = 0;
     std::string path;
+    // Of an old link.
+    DiffLink link;
   };
   using ItemHandler = std::function<Task<Result<void>>(const Item&)>;
   enum class Order { kAny, kParentsFirst, kChildrenFirst };
 
-  Task<Result<void>> process_items(std::vector<Item> items, Order order, ItemHandler handler);
+  // Returns the items that have failed for another reason than an outage.
+  Task<Result<std::vector<Item>>> process_items(std::vector<Item> items, Order order,
+                                                ItemHandler handler);
+  // Marks the inodes that get the links of `items`, which still have their old inodes.
+  void mark_successors_stale(const std::vector<Item>& items);
   std::string get_target_path(DiffSide side, const DiffLink& link,
                               const std::map<InodeId, std::string>& staged_paths = {}) const;
   // Starts with the root.
   std::vector<Item> list_directories(DiffSide side) const;
 
-  Task<Result<SourceEntry>> find_source(const Item& item);
-  Task<Result<void>> copy_new_file(const Item& item);
-  // Returns false if the target has lost the inode, which then is copied again.
+  // Returns false if the target lacks the inode.
   Task<Result<bool>> place_existing_inode(const Item& item);
   Task<Result<void>> place_directory(const Item& item);
   Task<Result<void>> place_file(const Item& item);
-  Task<Result<void>> replace_with_copy(const Item& item);
   Task<Result<void>> update_file(const Item& item);
-  Task<Result<void>> update_metadata(const Item& item);
 
-  Client& client_;
+  MirrorPass& pass_;
   const SnapshotDiff& diff_;
   const InodeId root_id_;
   MirrorTarget& target_;
-  TreeWalk& walk_;
+  const bool is_resumed_;
   SnapshotSource source_;
   TreeCopy copy_;
-  Semaphore replacement_mutex_{1};
 };
 
 }  // namespace quorumfs

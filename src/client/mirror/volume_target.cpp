@@ -6,13 +6,13 @@
 #include "client/lock_manager.h"
 #include "client/path_resolution.h"
 #include "client/snapshots/snapshots.h"
-#include "client/tree/tree_removal.h"
+#include "client/tree/rollback_detector.h"
 
 namespace quorumfs {
 namespace {
 
-// Longer than the default time after which the lock of a killed run expires.
-constexpr Duration kLockWaitTimeout = 15s;
+// Covers the default timeout of a killed run's lock, which a change of the leader starts again.
+constexpr Duration kLockWaitTimeout = 30s;
 constexpr Duration kLockPollInterval = 250ms;
 constexpr FileLock kTargetLock{
     .type = LockType::kExclusive, .is_flock = true, .process_session_id = 1};
@@ -22,8 +22,7 @@ class VolumeTarget final : public MirrorTarget {
   VolumeTarget(Client& client, VolumeId volume_id)
       : client_(client),
         volume_id_(volume_id),
-        destination_(client, {.preserves_buffering = true,
-                              .keeps_equal_files = true,
+        destination_(client, {.preserves_flags = true,
                               .replaces_in_place = true,
                               .removes_other_attributes = true,
                               .authorize_change = [this] { return verify_lock(); }}) {}
@@ -42,14 +41,15 @@ class VolumeTarget final : public MirrorTarget {
         client_.get_cluster_view().get_map()->cluster_id();
   }
 
-  Task<Result<bool>> has_entries() override {
-    for (DirectoryReader reader(get_volume_root_id(volume_id_)); reader.has_more();) {
-      QFS_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_page(client_));
-      for (const DirectoryEntry& entry : entries) {
-        if (entry.name != kMirrorDirectoryName) co_return true;
-      }
+  Task<Result<std::set<std::string>>> list_names(std::string path) override {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes directory, co_await find_inode(path));
+    std::set<std::string> names;
+    for (DirectoryReader reader(directory.handle.inode_id); reader.has_more();) {
+      QFS_CO_ASSIGN_OR_RETURN(const auto entries,
+                              add_path_to_error(path, co_await reader.read_page(client_)));
+      for (const DirectoryEntry& entry : entries) names.insert(entry.name);
     }
-    co_return false;
+    co_return names;
   }
 
   Task<Result<void>> lock_target() override {
@@ -82,9 +82,33 @@ class VolumeTarget final : public MirrorTarget {
     co_return std::string(text.get_view());
   }
 
-  Task<Result<uint32_t>> get_file_type(std::string path) override {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes inode, co_await find_inode(path));
-    co_return (inode.mode & S_IFMT);
+  Task<Result<TargetStatus>> get_status(std::string path) override {
+    QFS_CO_ASSIGN_OR_RETURN(FileAttributes inode, co_await find_inode(path));
+    // A lookup can return an older mtime of a directory.
+    if (inode.is_directory()) {
+      QFS_CO_ASSIGN_OR_RETURN(
+          inode, add_path_to_error(path, co_await client_.get_attributes(inode.handle)));
+    }
+    co_return TargetStatus{inode, is_foreign(inode)};
+  }
+
+  Task<bool> has_metadata(std::string path, FileAttributes attributes,
+                          CopiedMetadata metadata) override {
+    const auto get_fields = [](const FileAttributes& inode) {
+      return std::tuple(inode.mode, inode.uid, inode.gid, inode.mtime_ns, inode.is_buffered,
+                        inode.is_write_once, inode.allows_unlinked_writes);
+    };
+    if (get_fields(attributes) != get_fields(metadata.attributes) ||
+        (metadata.attributes.is_frozen && attributes.needs_writer_registration())) {
+      co_return false;
+    }
+    const auto names = co_await client_.list_extended_attributes(attributes.handle);
+    if (!names || names->size() != metadata.extended_attributes.size()) co_return false;
+    for (const auto& [name, value] : metadata.extended_attributes) {
+      if (co_await client_.get_extended_attribute(attributes.handle, name) != value)
+        co_return false;
+    }
+    co_return true;
   }
 
   Task<Result<void>> make_directory_writable(std::string path) override { co_return {}; }
@@ -103,19 +127,25 @@ class VolumeTarget final : public MirrorTarget {
   Task<Result<void>> link_entry(std::string existing_path, std::string path) override {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes inode, co_await find_inode(existing_path));
     QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await locate_entry(path));
+    const auto existing = co_await client_.look_up_entry(entry.directory_id, entry.name);
+    if (existing && existing->handle.inode_id == inode.handle.inode_id) co_return {};
     co_return co_await destination_.store_hard_link(entry, existing_path, inode.handle.inode_id);
   }
 
-  // No later run moves an inode into a tree that this phase removes, so one verification suffices.
   Task<Result<void>> remove_tree(std::string path) override {
     QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await locate_entry(path));
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes inode, co_await find_inode(path));
-    QFS_CO_RETURN_IF_ERROR(co_await verify_lock());
-    const VisitedEntry visited{.directory_id = entry.directory_id,
-                               .entry = {entry.name, inode.handle.inode_id, inode.mode & S_IFMT},
-                               .path = path};
-    co_return removal_walk_.get_result(
-        co_await quorumfs::remove_tree(client_, removal_walk_, visited));
+    const auto inode = co_await client_.look_up_entry(entry.directory_id, entry.name);
+    // A dangling entry has no attributes, but can be removed.
+    if (has_error(inode, ErrorCode::kCorruption)) {
+      const Result<void> result = co_await remove_entry(entry, {.file_type = S_IFREG});
+      if (!has_error(result, ErrorCode::kIsDirectory)) co_return result;
+      co_return add_path_to_error(
+          path, co_await client_.remove_directory(entry.directory_id, entry.name));
+    }
+    QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, inode));
+    co_return co_await remove_entry(entry, {.inode_id = inode->handle.inode_id,
+                                            .file_type = inode->mode & S_IFMT,
+                                            .is_volume_root = is_foreign(*inode)});
   }
 
   Task<Result<void>> update_contents(std::string path, uint64_t size, RangeSet cleared_ranges,
@@ -123,6 +153,11 @@ class VolumeTarget final : public MirrorTarget {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file, co_await find_inode(path));
     if (file.is_write_once || file.has_final_contents())
       co_return make_error(ErrorCode::kNotSupported, "{} is written only once", path);
+    if ((file.mode & (S_ISUID | S_ISGID)) != 0) {
+      QFS_CO_RETURN_IF_ERROR(co_await verify_lock());
+      QFS_CO_RETURN_IF_ERROR(add_path_to_error(
+          path, co_await client_.set_attributes(file.handle, {.mode = file.mode & ACCESSPERMS})));
+    }
     if (file.size != size) {
       QFS_CO_RETURN_IF_ERROR(co_await verify_lock());
       QFS_CO_RETURN_IF_ERROR(
@@ -146,19 +181,62 @@ class VolumeTarget final : public MirrorTarget {
     co_return add_path_to_error(path, co_await destination_.apply_metadata(inode.handle, metadata));
   }
 
-  Task<Result<void>> replace_snapshot(std::string old_name, std::string new_name) override {
+  Task<Result<void>> replace_snapshots(
+      std::string new_name, std::function<bool(const std::string&)> is_obsolete) override {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
+                            co_await list_snapshots(client_, volume_id_));
     QFS_CO_RETURN_IF_ERROR(co_await verify_lock());
     QFS_CO_RETURN_IF_ERROR(ignore_error(ErrorCode::kAlreadyExists,
                                         co_await create_snapshot(client_, volume_id_, new_name)));
-    if (old_name.empty()) co_return {};
-    co_return co_await delete_snapshot_unless_held(client_, volume_id_, old_name);
+    for (const proto::SnapshotRecord& record : list.snapshots()) {
+      if (is_obsolete(record.name()) && !record.is_damaged())
+        QFS_CO_RETURN_IF_ERROR(
+            co_await delete_snapshot_unless_held(client_, volume_id_, record.name()));
+    }
+    co_return {};
   }
 
- private:
   // A run that was paused until its lock expired must not change the target under its successor.
-  Task<Result<void>> verify_lock() {
+  Task<Result<void>> verify_lock() override {
     return client_.get_lock_manager().verify_locks(kTargetLock.process_session_id, {},
                                                    client_.get_operation_deadline());
+  }
+
+  Task<Result<void>> check_no_rollback() override { return rollbacks_.check_no_rollback(); }
+
+ private:
+  bool is_foreign(const FileAttributes& inode) const {
+    return inode.is_volume_root() && inode.volume_id != volume_id_;
+  }
+
+  // A successor can fill the tree again, so each removal verifies the lock.
+  Task<Result<void>> remove_entry(DestinationEntry entry, DirectoryEntry inode) {
+    if (inode.is_volume_root) {
+      co_return make_error(ErrorCode::kBusy, "{} in the target is another volume", entry.path);
+    }
+    const bool is_directory = S_ISDIR(inode.file_type);
+    Result<void> result;
+    for (DirectoryReader reader(inode.inode_id); is_directory && reader.has_more();) {
+      auto children = co_await reader.read_page(client_);
+      if (has_error(children, ErrorCode::kNotFound)) break;
+      QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, children));
+      const auto remove_child = [&](DirectoryEntry child) -> Task<Result<void>> {
+        const auto removed = co_await remove_entry(
+            {join_path(entry.path, child.name), inode.inode_id, child.name}, child);
+        if (!removed) result = removed;
+        co_return {};
+      };
+      const auto read_page = [&]() -> Task<Result<std::vector<DirectoryEntry>>> {
+        co_return std::exchange(*children, {});
+      };
+      QFS_CO_RETURN_IF_ERROR(co_await removal_walk_.visit_entries(read_page, remove_child));
+    }
+    QFS_CO_RETURN_IF_ERROR(result);
+    QFS_CO_RETURN_IF_ERROR(co_await verify_lock());
+    result = co_await (is_directory
+                           ? client_.remove_directory(entry.directory_id, entry.name)
+                           : client_.remove_file(entry.directory_id, entry.name, inode.inode_id));
+    co_return add_path_to_error(entry.path, ignore_error(ErrorCode::kNotFound, std::move(result)));
   }
 
   // Only the handle and the type of the root are set.
@@ -171,8 +249,11 @@ class VolumeTarget final : public MirrorTarget {
       QFS_CO_ASSIGN_OR_RETURN(
           inode, add_path_to_error(path, co_await client_.look_up_entry(inode.handle.inode_id, name,
                                                                         start_index)));
-      if (!inode.is_directory() && (&name != &names.back() || path.ends_with('/')))
+      if (&name == &names.back() && !path.ends_with('/')) break;
+      if (!inode.is_directory())
         co_return make_error(ErrorCode::kNotFound, "a component of {} is not a directory", path);
+      if (is_foreign(inode))
+        co_return make_error(ErrorCode::kBusy, "{} in the target is in another volume", path);
     }
     co_return inode;
   }
@@ -180,6 +261,7 @@ class VolumeTarget final : public MirrorTarget {
   Client& client_;
   const VolumeId volume_id_;
   ClusterDestination destination_;
+  const RollbackDetector rollbacks_{client_};
   TreeWalk removal_walk_{client_.get_runtime()};
   Semaphore rename_limit_{16};
   InodeId lock_inode_id_ = 0;

@@ -238,10 +238,10 @@ def target_volume(shared_cluster, volume):
 def test_frozen_file_of_a_target_is_replaced(shared_cluster, volume, target_volume):
     root = shared_cluster.mounts[0] / volume
     client = quorumfs.FileSystem(shared_cluster.config_path)
-    client.set_write_once(target_volume[-1])
     (root / "frame").write_bytes(b"first")
     (root / "link").hardlink_to(root / "frame")
     check_mirror_run(shared_cluster, volume, *target_volume)
+    shared_cluster.run_command("write-once", "-r", "on", target_volume[-1])
     wait_until(lambda: client.is_frozen(f"{target_volume[-1]}/frame"))
     write_at_offset(root / "frame", 1, b"I")
     check_mirror_run(shared_cluster, volume, *target_volume)
