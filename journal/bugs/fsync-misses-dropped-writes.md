@@ -12,3 +12,4 @@ A truncation to 0 removes the record, so that a job that is run again does not g
 **Cost.** The first `fsync` of a later descriptor can fail for a loss that `close` has already reported.
 
 **Tests.** `test_next_fsync_reports_a_loss_from_before_its_open` and `test_unbuffered_descriptor_reports_the_loss_of_another_descriptor` in `tests/cluster/mount/test_lost_writes.py`.
+Samba returns the error of `close` to its client, so it was not affected: `test_samba_reports_a_dropped_buffered_write`.

@@ -138,12 +138,29 @@ void KernelRequest::start_handler(Handler handler) {
     }
     return start_interruptible_handler(run_if_directory_is_available(std::move(handler)));
   }
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node_by_id(node_id_);
+  if (const std::optional<KernelLock> lock =
+          find_cancellable_lock(context_.session.get_request_header());
+      lock && node && node->writer_count > 0 && !context_.options.is_hard) {
+    scope_.spawn(cancel_for_blocked_write(node, *lock));
+  }
   start_interruptible_handler(std::move(handler));
 }
 
 void KernelRequest::start_interruptible_handler(Handler handler) {
   scope_.spawn(run_handler(std::move(handler)));
   fuse_req_interrupt_func(raw_request_, handle_interrupt, this);
+}
+
+Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> node,
+                                                   KernelLock lock) {
+  // The kernel repeats a failed page read, and can get the page's lock again before the write.
+  const auto timeout = context_.recent_timeouts.find(node_id_);
+  if (timeout == context_.recent_timeouts.end() || !timeout->second.breaker.is_open(start_time_))
+    co_await runtime_.sleep_for(context_.client.get_write_timeout() * 3 / 4);
+  co_await wait_for_blocked_write(context_, std::move(node), lock);
+  is_blocking_write_ = true;
+  runtime_.schedule(*this);
 }
 
 void KernelRequest::abort_handler(const Error& error) {
@@ -305,6 +322,13 @@ void KernelRequest::run() {
   if (raw_request_ == nullptr) {
     delete this;
     return;
+  }
+  if (is_blocking_write_) {
+    // The write has no time left for an attempt of its own.
+    open_breaker(std::nullopt);
+    return abort_handler(
+        {is_metadata_mutation(opcode_) ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
+         "a write has waited for this request in the kernel until its deadline"});
   }
   if (has_fatal_signal(caller_.pid)) {
     return release_caller({ErrorCode::kInterrupted, "the caller was killed"});

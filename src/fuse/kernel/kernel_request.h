@@ -10,6 +10,7 @@
 #include "fuse/kernel/failure_log.h"
 #include "fuse/kernel/kernel_session.h"
 #include "fuse/nodes/node_table.h"
+#include "fuse/writes/blocked_writes.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -83,6 +84,7 @@ class KernelRequest final : private WorkItem {
   explicit KernelRequest(fuse_req_t raw_request);
 
   void start_interruptible_handler(Handler handler);
+  Task<void> cancel_for_blocked_write(std::shared_ptr<MountNode> node, KernelLock lock);
   bool should_retry(const Error& error);
   void reply_error(const Error& error);
   void release_caller(const Error& error);
@@ -113,6 +115,7 @@ class KernelRequest final : private WorkItem {
   std::optional<RequestOrigin> write_origin_;
   uint64_t end_offset_ = 0;
   bool is_repeated_ = false;
+  bool is_blocking_write_ = false;
   // The bytes of a FUSE_SETLKW.
   std::string lock_message_;
   bool is_waiting_for_lock_ = false;

@@ -124,6 +124,34 @@ Task<void> AttributeRefresher::raise_size(MountNode& node) {
   co_await wait_for_smaller_size(node, attributes.get_expected_size());
   const uint64_t size = attributes.get_expected_size();
   attributes.add_possible_size(size);
+  co_await send_size(node, size);
+  attributes.confirm_min_size(size);
+}
+
+bool AttributeRefresher::start_size_inflation(std::shared_ptr<MountNode> node) {
+  if (find_refresh(*node) || deflated_node_ids_.contains(node->node_id)) return false;
+  node->kernel_attributes.record_size_inflation();
+  scope_.spawn(inflate_size(std::move(node)));
+  return true;
+}
+
+Task<Result<void>> AttributeRefresher::end_size_inflation(std::shared_ptr<MountNode> node) {
+  if (!node->kernel_attributes.is_size_inflated()) co_return Result<void>{};
+  const absl::Cleanup finish_call = [this, position = deflated_node_ids_.insert(node->node_id)] {
+    deflated_node_ids_.erase(position);
+  };
+  co_return co_await refresh_attributes(node);
+}
+
+Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node) {
+  // More than other clients append during a network fault. FIONREAD returns only the low 32 bits.
+  constexpr uint64_t kInflationBytes = 1ULL << 40;
+  const uint64_t size = node->kernel_attributes.get_expected_size() + kInflationBytes;
+  if (node->kernel_attributes.is_size_inflated())
+    co_await send_size(*node, std::min<uint64_t>(size, INT64_MAX));
+}
+
+Task<void> AttributeRefresher::send_size(MountNode& node, uint64_t size) {
   const absl::Cleanup finish_raise = [this, position = raised_node_ids_.insert(node.node_id)] {
     raised_node_ids_.erase(position);
     size_raised_.notify_all();
@@ -133,7 +161,6 @@ Task<void> AttributeRefresher::raise_size(MountNode& node) {
   while (!co_await notification.join(loop_.get_time() + kPageLockTimeout)) {
     if (node.mapping.accesses.may_have_pages({size - 1, size})) break;
   }
-  attributes.confirm_min_size(size);
 }
 
 Task<bool> AttributeRefresher::wait_for_size_raises(const MountNode& node) {

@@ -37,6 +37,11 @@ class AttributeRefresher {
   bool needs_root_lock() const;
   // Raises the kernel's size to the recorded one. Unlike a refresh, it waits for no other request.
   Task<void> raise_size(MountNode& node);
+  // Makes the kernel's size far too large until the next refresh. The node must have neither pages
+  // nor writers. Returns false, and does nothing, during a refresh.
+  bool start_size_inflation(std::shared_ptr<MountNode> node);
+  // Call it directly before adding a writer. Errors: those of refresh_attributes().
+  Task<Result<void>> end_size_inflation(std::shared_ptr<MountNode> node);
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
@@ -109,6 +114,8 @@ class AttributeRefresher {
   Task<Result<void>> wait_for_result(std::shared_ptr<Refresh> refresh);
   // Waits until a refresh can no longer store a size below `size`.
   Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
+  Task<void> send_size(MountNode& node, uint64_t size);
+  Task<void> inflate_size(std::shared_ptr<MountNode> node);
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<void> drop_zeroed_pages(MountNode& node, uint64_t size);
@@ -125,6 +132,8 @@ class AttributeRefresher {
   // The nodes of the calls of raise_size() whose notification is in progress.
   std::multiset<fuse_ino_t> raised_node_ids_;
   WaitQueue size_raised_;
+  // The nodes of the calls of end_size_inflation().
+  std::multiset<fuse_ino_t> deflated_node_ids_;
   Semaphore discard_slots_{kMaxDiscardCount};
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<WriteBarrier>> barriers_;
   Semaphore barrier_slots_{kMaxBarrierCount};

@@ -90,6 +90,11 @@ void KernelAttributes::record_change() {
   ++change_count_;
 }
 
+void KernelAttributes::record_size_inflation() {
+  record_change();
+  inflation_change_count_ = change_count_;
+}
+
 void KernelAttributes::confirm_min_size(uint64_t size) {
   min_size_ = std::max(min_size_, std::min(size, expected_size_));
 }

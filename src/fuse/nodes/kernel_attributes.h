@@ -52,6 +52,9 @@ class KernelAttributes {
   // Records a reply whose size the kernel stores under the inode's lock.
   void reset_possible_sizes();
   void record_change();
+  // A change after which the kernel's size is far too large.
+  void record_size_inflation();
+  bool is_size_inflated() const { return !is_confirmed(inflation_change_count_); }
   void confirm_changes(uint64_t change_count);
   // The kernel has stored `link_count` or a later one, or does so before it releases the inode's
   // lock.
@@ -77,7 +80,8 @@ class KernelAttributes {
     return std::tie(latest_, request_time_, response_time_, expected_size_, write_replies_,
                     size_before_truncation_, truncation_overlap_end_time_, possible_sizes_,
                     replaced_sequence_number_, last_write_end_offset_, min_link_count_,
-                    change_count_, confirmed_count_, unconditional_reply_, owner_ids_, min_size_);
+                    change_count_, confirmed_count_, unconditional_reply_, owner_ids_, min_size_,
+                    inflation_change_count_);
   }
 
  private:
@@ -110,6 +114,7 @@ class KernelAttributes {
   absl::InlinedVector<uid_t, 2> owner_ids_;
   // Valid while a change is not confirmed.
   uint64_t min_size_ = UINT64_MAX;
+  uint64_t inflation_change_count_ = 0;
   // The last one. A takeover waits for all buffered writes and all queries.
   WriteResult buffered_commit_;
   TimePoint buffered_commit_time_;

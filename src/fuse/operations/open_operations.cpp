@@ -162,6 +162,8 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     co_await context.attribute_refresher.wait_for_inode_lock(node, copy_time);
     if (node->mapping.unaligned_copy_time == copy_time) node->mapping.unaligned_copy_time.reset();
   }
+  if (is_writable(file.flags))
+    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.end_size_inflation(node));
   // Pages cannot be written after the last writer's release has cleared their recorded contents.
   if (node->writer_count == 0) file.keep_cache = 0;
   add_open_file(request, node, file, writer, std::move(watch), mount_reference);

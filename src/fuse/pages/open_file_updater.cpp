@@ -42,6 +42,8 @@ struct OpenFileUpdater::FileState {
   bool is_partially_updated = false;
   // Of the session in which the file was last registered.
   uint64_t registration_id = 0;
+  // The kernel's size was inflated, and restore_sizes() is waiting for the leader.
+  bool is_cut_off = false;
   WaitQueue progressed;
 };
 
@@ -50,6 +52,8 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   Watch(OpenFileUpdater& updater, const FileAttributes& attributes)
       : updater_(updater), file_(std::make_shared<FileState>(attributes)) {
     file_->registration_id = updater.get_registration_id(attributes.handle);
+    if (updater.connectivity_checks_.get_task_count() == 0)
+      updater.connectivity_checks_.spawn(updater.run_connectivity_checks());
   }
   Watch(const Watch&) = delete;
   ~Watch() override {
@@ -59,6 +63,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   }
 
   FileState& get_file() { return *file_; }
+  const std::shared_ptr<FileState>& share_file() const { return file_; }
   void record_change(Range range) { updater_.record_change(file_, range); }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
@@ -108,6 +113,8 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
 OpenFileUpdater::OpenFileUpdater(MountContext& context)
     : context_(context),
       watcher_(std::make_unique<FileWatcher>(context.client)),
+      probe_(context.client),
+      connectivity_checks_(context.client.get_runtime()),
       tasks_(context.client.get_runtime()) {}
 
 // The watches refer to this object.
@@ -129,7 +136,8 @@ Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& 
 
 OpenFileUpdater::SavedWatch OpenFileUpdater::save_watch(FileHandle handle) const {
   const FileState& file = watches_.at(handle).lock()->get_file();
-  return {file.attributes, file.is_partially_updated || file.applied_count != file.change_count};
+  return {file.attributes,
+          file.is_partially_updated || file.is_cut_off || file.applied_count != file.change_count};
 }
 
 std::shared_ptr<void> OpenFileUpdater::restore_watch(const SavedWatch& saved) {
@@ -260,6 +268,60 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     if (node->mapping.accesses.may_have_pages(range))
       node->mapping.accesses.record_outdated_pages(range);
     co_return;
+  }
+}
+
+std::shared_ptr<MountNode> OpenFileUpdater::find_unmapped_reader(const FileState& file) const {
+  std::shared_ptr<MountNode> node = context_.nodes.find_node(file.attributes.handle);
+  if (!node || node->open_count == 0 || node->writer_count > 0 ||
+      node->mapping.accesses.may_have_pages({0, UINT64_MAX})) {
+    return nullptr;
+  }
+  return node;
+}
+
+Task<void> OpenFileUpdater::run_connectivity_checks() {
+  Runtime& runtime = context_.client.get_runtime();
+  do {
+    co_await runtime.sleep_for(ConnectivityProbe::kInterval);
+    const auto reader = std::ranges::find_if(watches_, [this](const auto& entry) {
+      return find_unmapped_reader(entry.second.lock()->get_file()) != nullptr;
+    });
+    if (reader == watches_.end() || context_.is_stopping || context_.is_handing_over) {
+      probe_.reset_checks();
+      continue;
+    }
+    if (probe_.check_connectivity(get_inode_partition(reader->first.inode_id))) continue;
+    std::map<PartitionId, std::vector<std::shared_ptr<FileState>>> files_by_partition;
+    for (const auto& [handle, watch] : watches_) {
+      const std::shared_ptr<FileState> file = watch.lock()->share_file();
+      const std::shared_ptr<MountNode> node = find_unmapped_reader(*file);
+      if (!node || node->kernel_attributes.is_size_inflated() ||
+          !context_.attribute_refresher.start_size_inflation(node) ||
+          std::exchange(file->is_cut_off, true)) {
+        continue;
+      }
+      files_by_partition[get_inode_partition(handle.inode_id)].push_back(file);
+    }
+    for (auto& [partition_id, files] : files_by_partition)
+      tasks_.spawn(restore_sizes(partition_id, std::move(files)));
+  } while (!watches_.empty());
+}
+
+Task<void> OpenFileUpdater::restore_sizes(PartitionId partition_id,
+                                          std::vector<std::shared_ptr<FileState>> files) {
+  Runtime& runtime = context_.client.get_runtime();
+  while (!files.empty()) {
+    // If the leader has dropped the watches, its response starts their registration.
+    const auto response = co_await context_.client.get_session_set().send_request(partition_id, {});
+    std::erase_if(files, [&](const std::shared_ptr<FileState>& file) {
+      if (!file->is_open) return true;
+      if (!response || response->status().registration_id() != file->registration_id) return false;
+      file->is_cut_off = false;
+      record_change(file, {});
+      return true;
+    });
+    co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
   }
 }
 

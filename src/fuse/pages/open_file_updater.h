@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "fuse/nodes/node_table.h"
+#include "fuse/pages/connectivity_probe.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -75,12 +76,20 @@ class OpenFileUpdater {
   // Returns those of a query or of the latest notification. Records them for the file's node, if
   // the kernel knows the file.
   Task<Result<FileAttributes>> load_attributes(const FileState& file, bool needs_query);
+  // While the mount is cut off, it cannot know the sizes. A size that is too large makes the kernel
+  // send the reads that it would otherwise end early.
+  Task<void> run_connectivity_checks();
+  // Returns the node of `file` unless it has writers or pages, which need the exact size.
+  std::shared_ptr<MountNode> find_unmapped_reader(const FileState& file) const;
+  Task<void> restore_sizes(PartitionId partition_id, std::vector<std::shared_ptr<FileState>> files);
   Task<void> run_updates(std::shared_ptr<FileState> file);
   Task<Result<void>> update_kernel(FileState& file, RangeSet changed_ranges);
 
   MountContext& context_;
   absl::flat_hash_map<FileHandle, std::weak_ptr<Watch>> watches_;
   std::unique_ptr<FileWatcher> watcher_;
+  ConnectivityProbe probe_;
+  TaskScope connectivity_checks_;
   TaskScope tasks_;
 };
 

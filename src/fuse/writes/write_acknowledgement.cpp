@@ -11,7 +11,9 @@ constexpr Duration kKernelUpdateTimeout = 1s;
 void record_lost_write(MountContext& context, const MountNode& node, RequestOrigin origin,
                        std::optional<Error> OpenFile::* member, const Error& error) {
   for (auto& [open_handle, file] : context.open_files) {
-    if (file.node.get() == &node) file.*member = error;
+    if (file.node.get() != &node) continue;
+    file.*member = error;
+    file.has_reported_page_write_error = false;
   }
   // Nobody can open a file that is gone.
   if (error.code != ErrorCode::kFileGone) context.unreported_write_errors[node.handle] = error;
@@ -76,7 +78,10 @@ Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle) 
   if (file.write_buffer)
     QFS_CO_RETURN_IF_ERROR(co_await flush_buffer(context, *file.node, *file.write_buffer));
   if (file.is_writable) QFS_CO_RETURN_IF_ERROR(check_buffered_writes(file));
-  if (!file.process_session_id) co_return Result<void>{};
+  if (!file.process_session_id ||
+      (file.has_reported_page_write_error && file.page_write_error->code != ErrorCode::kConflict)) {
+    co_return Result<void>{};
+  }
   co_return co_await check_page_writes(context, file);
 }
 
@@ -86,7 +91,10 @@ Task<Result<void>> synchronize_open_file(MountContext& context, uint64_t open_ha
   Result<void> result = check_buffered_writes(file);
   if (result && buffer && !buffer->has_failed())
     result = co_await flush_buffer(context, *file.node, *buffer);
-  if (result) result = co_await check_page_writes(context, file);
+  if (result && file.page_write_error) {
+    context.open_files.at(open_handle).has_reported_page_write_error = true;
+    result = co_await check_page_writes(context, file);
+  }
   const auto unreported = context.unreported_write_errors.extract(file.node->handle);
   if (result && unreported) co_return Failure(unreported.mapped());
   co_return result;

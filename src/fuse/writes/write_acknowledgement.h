@@ -15,7 +15,8 @@ void record_lost_pages(MountContext& context, MountNode& node, RequestOrigin ori
 
 // Errors: the loss of buffered writes while the handle was open.
 Result<void> check_buffered_writes(const OpenFile& file);
-// For close(2). Errors: the loss of any write that the handle can have made.
+// For close(2). Errors: the loss of any write that the handle can have made. That of pages,
+// other than by a conflict, only if no fsync of the handle has reported it.
 Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle);
 // For fsync(2). Errors: any loss while the handle was open, or that no fsync has reported.
 Task<Result<void>> synchronize_open_file(MountContext& context, uint64_t open_handle);

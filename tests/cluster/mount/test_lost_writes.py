@@ -6,6 +6,7 @@ import os
 
 import pytest
 
+from access.test_samba import run_samba
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
 from test_file_watches import read_with_sendfile
@@ -76,5 +77,14 @@ def test_refused_store_fails_no_reader_and_leaves_the_page_cache(full_volume):
                 mapping.flush()
             assert read_with_sendfile(reader) in (None, b"old")
             assert mapping[:] == b"old"
+            mapping[:] = b"new"
         with expect_errno(errno.EDQUOT):
             os.close(writer)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_samba_reports_a_dropped_buffered_write(full_volume):
+    for directory in full_volume.parents[:2]:
+        directory.chmod(0o777)
+    with run_samba(full_volume.parent) as server:
+        assert server.get_error("artist", "put smb.conf frame") == "DISK_FULL"

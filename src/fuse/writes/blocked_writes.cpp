@@ -1,0 +1,72 @@
+#include "fuse/writes/blocked_writes.h"
+
+#include "fuse/caller/mapping_query.h"
+#include "fuse/caller/thread_files.h"
+#include "fuse/mount_context.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kSearchInterval = 200ms;
+
+bool is_waiting_for(const SystemCall& call, InodeId inode_id, dev_t device_number,
+                    KernelLock lock) {
+  if (read_descriptor_state(call.thread_id, call.arguments[0]).inode_id != inode_id ||
+      is_on_other_device(call.thread_id, call.arguments[0], device_number)) {
+    return false;
+  }
+  const std::string function_name = read_thread_file(call.thread_id, "wchan");
+  return (lock == KernelLock::kPage) == (function_name.find("folio") != std::string::npos ||
+                                         function_name.find("page") != std::string::npos);
+}
+
+}  // namespace
+
+std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header) {
+  switch (header.opcode) {
+    case FUSE_READ:
+      if (reinterpret_cast<const fuse_read_in*>(&header + 1)->lock_owner != 0) return {};
+      return KernelLock::kPage;
+    case FUSE_SETATTR:
+      if (reinterpret_cast<const fuse_setattr_in*>(&header + 1)->valid & FATTR_SIZE) return {};
+      return KernelLock::kInode;
+    case FUSE_GETATTR:
+      // That of lseek(2) names its descriptor.
+      if (!(reinterpret_cast<const fuse_getattr_in*>(&header + 1)->getattr_flags & FUSE_GETATTR_FH))
+        return {};
+      return KernelLock::kInode;
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return KernelLock::kInode;
+    default:
+      return {};
+  }
+}
+
+Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNode> node,
+                                  KernelLock lock) {
+  const auto is_blocked =
+      [inode_id = node->handle.inode_id, lock,
+       device_number = context.session.get_identity().device_number](const BlockedWrite& write) {
+        return is_waiting_for(write.call, inode_id, device_number, lock);
+      };
+  while (true) {
+    std::set<pid_t> session_ids;
+    for (const auto& [open_handle, file] : context.open_files) {
+      if (file.node == node && node->writer_count > 0)
+        session_ids.insert(get_process_session_id(file.origin.thread_id));
+    }
+    if (!session_ids.empty()) {
+      const std::vector<BlockedWrite> writes =
+          co_await context.caller_inspector.list_blocked_writes(std::move(session_ids));
+      const auto find_write = [writes, is_blocked] {
+        return std::ranges::any_of(writes, is_blocked);
+      };
+      if (!writes.empty() && co_await context.caller_inspector.run_memory_reader(find_write))
+        co_return;
+    }
+    co_await context.client.get_runtime().sleep_for(kSearchInterval);
+  }
+}
+
+}  // namespace quorumfs
