@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from checksum import compute_crc32c
+from featured_cluster import BYTE_LIMIT, FROZEN_CONTENTS, OLD_FRAME_CONTENTS, VOLUME_NAMES
 from local_cluster import LocalCluster, run_quorumfs, wait_until
 from partly_flushed_cluster import LEASED_PATHS, LEASED_RECORDS
 from restored_cluster import store_name
@@ -19,6 +20,7 @@ from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_t
 from test_recovery_faults import start_restore
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz", "0.5.0.tar.xz"]
+FEATURED_ARCHIVE_NAMES = ["0.6.0.tar.xz"]
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -77,7 +79,7 @@ def test_stored_cluster_keeps_its_files_and_accepts_writes(cluster, tmp_path):
     assert usage == recount | {"path": "/", "preserved_bytes": 0}
 
 
-@pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:], indirect=True)
+@pytest.mark.parametrize("cluster", ARCHIVE_NAMES[1:] + FEATURED_ARCHIVE_NAMES, indirect=True)
 def test_interrupted_appends_and_renames_are_recovered(cluster):
     cluster.start()
     directory = cluster.mounts[0] / "interrupted"
@@ -108,6 +110,55 @@ def test_stored_backup_is_restored(cluster):
     cluster.start()
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
     assert describe_tree(cluster) == expected_entries
+
+
+def assert_features_are_intact(cluster):
+    (mount,) = cluster.mounts
+    expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
+    assert describe_tree(cluster) == expected_entries
+    for name in VOLUME_NAMES:
+        root = mount / name
+        assert (root / "write-once/frame").read_bytes() == FROZEN_CONTENTS
+        assert (root / ".snapshots/first/write-once/frame").read_bytes() == OLD_FRAME_CONTENTS
+        for path, attribute in [("write-once/frame", "frozen"), ("write-once", "write_once"),
+                                ("buffering", "buffered"), ("published", "published"),
+                                ("temporary-files", "temporary_files")]:
+            assert os.getxattr(root / path, f"quorumfs.{attribute}") == b"1"
+        assert os.getxattr(root / "acl", "system.posix_acl_default")
+        assert str(BYTE_LIMIT) in cluster.run_command("volume", "list", "--json").stdout
+    credentials = cluster.run_command("credential", "list").stdout
+    assert "vendor" in credentials and "former" not in credentials
+    cluster.run_command("fsck")
+
+
+@pytest.mark.parametrize("cluster", FEATURED_ARCHIVE_NAMES, indirect=True)
+def test_stored_features_work_before_and_after_the_finalization(cluster, tmp_path):
+    cluster.start()
+    assert cluster.get_report("status")["cluster_version"] == 2
+    assert_features_are_intact(cluster)
+    assert_replicas_equal(cluster, tmp_path / "before")
+    cluster.run_command("admin", "upgrade", "finalize", "--yes")
+    cluster.run_command("gc", "run")
+    assert_features_are_intact(cluster)
+    for name in VOLUME_NAMES:
+        (cluster.mounts[0] / name / "write-once/frame").write_text("third rendering")
+        (cluster.mounts[0] / name / "converted/added").write_text(name)
+        cluster.run_command("mirror", f"/{name}/converted", "--name", "copy", "--to-config",
+                            cluster.config_path, "--to-volume", f"/{name}-copy")
+        assert (cluster.mounts[0] / f"{name}-copy/added").read_text() == name
+    assert_replicas_equal(cluster, tmp_path / "after")
+
+
+@pytest.mark.parametrize("cluster", FEATURED_ARCHIVE_NAMES, indirect=True)
+def test_stored_incremental_backup_restores_all_features(cluster):
+    cluster.start()
+    cluster.run_command("admin", "upgrade", "finalize", "--yes")
+    (cluster.mounts[0] / "journaled/write-once/frame").unlink()
+    cluster.run_command("admin", "restore", cluster.directory / "backup.incremental",
+                        "--allow-expired", "--yes")
+    cluster.kill_mount(0)
+    cluster.start()
+    assert_features_are_intact(cluster)
 
 
 def write_version_1_header(backup_path, encoded_fields):
