@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kShardTimeout = 5s;
 // A node's StallDetector needs less, and a write can still use a new segment afterwards.
 constexpr Duration kQuorumExpiry = 600ms;
+// Of a refused shard that no write waits for.
 constexpr int kMaxSendCount = 4;
+constexpr Duration kMaxRefusalPeriod = kShardTimeout / 2;
 constexpr Duration kOverloadBackoff = 20ms;
 // Approximate memory of a pending request, beyond its payload.
 constexpr uint64_t kRequestOverheadBytes = 2048;
@@ -218,9 +220,15 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
         code == ErrorCode::kAborted) {
       transfer.segment->is_retired = true;
     } else if (code == ErrorCode::kOverloaded) {
-      if (send_count < kMaxSendCount) {
-        co_await context_.runtime.sleep_for(
-            context_.runtime.add_jitter(kOverloadBackoff * (1 << (send_count - 1))));
+      node.last_response_times[static_cast<int>(write_class.lane)] = context_.runtime.get_time();
+      const TimePoint retry_time =
+          context_.runtime.get_time() +
+          context_.runtime.add_jitter(kOverloadBackoff * (1 << (send_count - 1)));
+      // A shard that a write waits for stays pending, so that a node whose queue stays full is
+      // avoided like a silent one.
+      if (send_count < kMaxSendCount || (!transfer.writer_queues.empty() &&
+                                         retry_time < transfer.start_time + kMaxRefusalPeriod)) {
+        co_await context_.runtime.sleep_until(retry_time);
         continue;
       }
     } else if (code == ErrorCode::kNoResponse && send_count == 1 &&

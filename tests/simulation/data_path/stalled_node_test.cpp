@@ -71,6 +71,23 @@ TEST(StalledNodeTest, StripesThatLackDifferentShardsAreReadWithTwoSilentNodes) {
   EXPECT_LT(cluster.last_latency, 2s);
 }
 
+TEST(StalledNodeTest, SegmentOnThreeDisksWithFullQueuesIsReplaced) {
+  for (const Duration peer_delay : {100us, 20'000us, 100'000us}) {
+    FakeCluster cluster(18);
+    for (const auto& node : cluster.nodes) node->disk_delay = peer_delay;
+    const SegmentId segment_id = cluster.warm_up().segment_id();
+    for (const int index : {0, 1, 2}) {
+      FakeStorageNode& node = cluster.get_holder(segment_id, index);
+      node.disk_delay = 0s;
+      node.write_error = ErrorCode::kOverloaded;
+    }
+    for (int i = 0; i < 20; ++i) {
+      ASSERT_TRUE(is_ok(cluster.write_data("data"))) << "peer_delay_us=" << peer_delay / 1us;
+      cluster.simulator.run_for(1s);
+    }
+  }
+}
+
 TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedWithoutASpareNode) {
   FakeCluster cluster(kShardCount);
   const SegmentId segment_id = cluster.warm_up().segment_id();
