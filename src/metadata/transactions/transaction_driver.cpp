@@ -1,6 +1,7 @@
 #include "metadata/transactions/transaction_driver.h"
 
 #include <algorithm>
+#include <map>
 
 #include "io/runtime/task_scope.h"
 #include "metadata/format_version.h"
@@ -18,15 +19,26 @@ constexpr Duration kPrepareTimeout = 1500ms;
 constexpr Duration kAttemptTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
 
-proto::FinishBranchRequest make_finish_request(const Record& record, proto::BranchHeader header) {
+using Steps = google::protobuf::RepeatedPtrField<proto::TransactionStep>;
+
+// Removes the steps from `transaction`, and returns them by branch id.
+std::map<uint64_t, Steps> take_branch_steps(proto::Transaction& transaction) {
+  std::map<uint64_t, Steps> branch_steps;
+  for (proto::TransactionStep& step : *transaction.mutable_steps()) {
+    branch_steps[step.branch_id()].Add(std::move(step));
+  }
+  transaction.clear_steps();
+  return branch_steps;
+}
+
+// The transaction of `record` has no steps.
+proto::FinishBranchRequest make_finish_request(const Record& record, proto::BranchHeader header,
+                                               Steps steps) {
   proto::FinishBranchRequest request;
   request.set_is_committed(record.state() == Record::COMMITTING);
   if (request.is_committed()) {
-    proto::Transaction& transaction = *request.mutable_transaction() = record.transaction();
-    transaction.clear_steps();
-    for (const proto::TransactionStep& step : record.transaction().steps()) {
-      if (step.branch_id() == header.branch_id()) *transaction.add_steps() = step;
-    }
+    *request.mutable_transaction() = record.transaction();
+    *request.mutable_transaction()->mutable_steps() = std::move(steps);
   }
   *request.mutable_header() = std::move(header);
   return request;
@@ -133,9 +145,11 @@ Task<proto::PartitionCommand> TransactionDriver::prepare_last_branch(Record reco
 Task<proto::PartitionCommand> TransactionDriver::finish_branches(Record record) {
   std::vector<Task<proto::BranchResponse>> calls;
   std::optional<size_t> first_call_index;
+  std::map<uint64_t, Steps> branch_steps = take_branch_steps(*record.mutable_transaction());
   for (const proto::Branch& branch : record.branches()) {
     proto::FinishBranchRequest request =
-        make_finish_request(record, partition_.get_coordinator().make_branch_header(branch));
+        make_finish_request(record, partition_.get_coordinator().make_branch_header(branch),
+                            std::move(branch_steps[branch.branch_id()]));
     if (std::ranges::any_of(request.transaction().steps(), changes_link_count)) {
       first_call_index = calls.size();
     }
