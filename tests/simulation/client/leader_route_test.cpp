@@ -1,5 +1,6 @@
 // A client that cannot reach a leader which the other members still follow.
 #include "client_fixture.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -40,6 +41,38 @@ TEST_F(LeaderRouteTest, ClientWritesThroughAFollowerUntilTheLeaderIsReachable) {
   EXPECT_GT(probe_count, 0);
   EXPECT_TRUE(is_ok(overwrite_text("e")));
   EXPECT_EQ(count_route_probes(), probe_count);
+}
+
+class FirstWriteRouteTest : public ClientFixture {
+ protected:
+  FirstWriteRouteTest()
+      : ClientFixture({.node_count = kMetadataNodeCount + kStorageNodeCount,
+                       .metadata_node_count = kMetadataNodeCount,
+                       .partition_count = 4}) {}
+};
+
+TEST_F(FirstWriteRouteTest, ClientWithoutASegmentWritesAlthoughItCannotReachTwoOtherLeaders) {
+  simulator.run_for(15s);
+  std::vector<int> blocked_indexes;
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    for (const PartitionId partition_id : {1, 2}) {
+      if (cluster.find_node(index)->find_group_host()->find_replica(partition_id)->is_leader())
+        blocked_indexes.push_back(index);
+    }
+  }
+  ASSERT_EQ(blocked_indexes.size(), 2);
+  int refusal_count = 0;
+  for (int client_index = 0; client_index < 40; ++client_index) {
+    const std::string name = fmt::format("job{}", client_index);
+    const std::unique_ptr<Client> client = cluster.connect_client(name);
+    for (const int index : blocked_indexes) {
+      simulator.block_both_directions(name, cluster.get_host(index).get_name());
+    }
+    const auto result = run(*client, client->write_file(file, 0, Buffer::copy_from("a")));
+    EXPECT_TRUE(result || has_error(result, ErrorCode::kOverloaded));
+    refusal_count += !result;
+  }
+  check_known_issue(refusal_count == 0, "first writes are refused", refusal_count);
 }
 
 TEST_F(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
