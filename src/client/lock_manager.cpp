@@ -253,6 +253,25 @@ bool LockManager::extend_deadline(const InodeLocks& locks, Deadline& deadline) c
   return true;
 }
 
+// The request itself waits for the changes in the lock's partition. A partition that has not
+// settled a change for a whole timeout after its deadline has lost its majority, or this client's
+// route. It then applies or discards the change before it serves another holder.
+Task<void> LockManager::wait_for_unsettled_changes(InodeId inode_id, OwnerKey owner_key) {
+  InodeLocks& locks = *inodes_.at(inode_id);
+  const auto grant = locks.grants.find(owner_key);
+  if (grant == locks.grants.end()) co_return;
+  const auto find_deadline = [&, start_time = grant->second.request_time] {
+    return session_.find_unsettled_deadline(start_time, get_inode_partition(inode_id));
+  };
+  const std::optional<Deadline> change_deadline = find_deadline();
+  if (!change_deadline) co_return;
+  const Deadline deadline = *change_deadline + options_.operation_timeout;
+  // The queued requests do not time out meanwhile.
+  locks.last_response_time = deadline;
+  const absl::Cleanup end_wait = [&] { locks.last_response_time = runtime_.get_time(); };
+  co_await session_.get_settlement_queue().wait_until([&] { return !find_deadline(); }, deadline);
+}
+
 Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
   InodeLocks& locks = begin_request(inode_id);
   const absl::Cleanup finish_request = [&] { end_request(inode_id); };
@@ -267,6 +286,12 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
 
   const OwnerKey owner_key{lock.owner, lock.is_flock};
   const Range range{lock.begin, lock.end};
+  if (const auto grant = locks.grants.find(owner_key); lock.type == LockType::kShared &&
+                                                       grant != locks.grants.end() &&
+                                                       !grant->second.exclusive_ranges.empty()) {
+    co_await wait_for_unsettled_changes(inode_id, owner_key);
+    extend_deadline(locks, deadline);
+  }
   proto::MutationRequest request = make_lock_request(inode_id, lock, session_.get_client_id());
   // Otherwise the new lock would hide the expiry of the owner's earlier ones.
   if (locks.granted_ranges.contains(owner_key)) add_required_owner(request, owner_key);
@@ -311,6 +336,7 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
   const auto permit = co_await locks.request_mutex.acquire();
   const OwnerKey owner_key{lock.owner, lock.is_flock};
   if (!locks.requested_ranges.contains(owner_key)) co_return;
+  co_await wait_for_unsettled_changes(inode_id, owner_key);
 
   // Mutations must not require an owner whose last lock is being released.
   OwnerRanges granted_ranges = locks.granted_ranges;

@@ -128,6 +128,9 @@ class LockManager {
   // Moves `deadline` to one timeout after the last response, if that is later. Returns whether it
   // did.
   bool extend_deadline(const InodeLocks& locks, Deadline& deadline) const;
+  // Call it under `request_mutex`, before a request that lets another owner take a lock. It waits
+  // for the changes that were cancelled or had an unknown outcome while the owner held its locks.
+  Task<void> wait_for_unsettled_changes(InodeId inode_id, OwnerKey owner_key);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Release> release);

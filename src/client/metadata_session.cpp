@@ -86,6 +86,17 @@ Task<Result<void>> MetadataSession::wait_until_settled(PartitionId partition_id,
   co_return Result<void>{};
 }
 
+std::optional<Deadline> MetadataSession::find_unsettled_deadline(
+    TimePoint start_time, PartitionId excluded_partition_id) const {
+  std::optional<Deadline> deadline;
+  for (const auto& [sequence, change] : unsettled_changes_) {
+    if (change.abandon_time >= start_time && change.partition_id != excluded_partition_id) {
+      deadline = std::max(deadline.value_or(change.deadline), change.deadline);
+    }
+  }
+  return deadline;
+}
+
 Task<Result<void>> MetadataSession::probe_partition(PartitionId partition_id, Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await wait_until_settled(partition_id, deadline));
   proto::MutationRequest request;
@@ -113,7 +124,8 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   set_session_header(request, partition, sequence, epoch);
 
   std::shared_ptr<Settlement> settlement;
-  absl::Cleanup start_settlement = [&] {
+  absl::Cleanup start_settlement = [&, is_change = !request.has_set_file_lock()] {
+    if (is_change) unsettled_changes_[sequence] = {partition_id, runtime_.get_time(), deadline};
     settlement = std::make_shared<Settlement>();
     partition.unsettled_epochs.emplace(sequence, epoch);
     scope_.spawn(settle_sequence(partition_id, sequence, settlement));
@@ -205,6 +217,8 @@ Task<void> MetadataSession::settle_sequence(PartitionId partition_id, uint64_t s
     }
     // Any other result proves that the sequence can no longer start.
     partition.unsettled_epochs.erase(sequence);
+    unsettled_changes_.erase(sequence);
+    change_settled_.notify_all();
     if (!result || !result->is_committing()) {
       *settlement = std::move(result);
       break;

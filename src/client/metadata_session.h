@@ -57,6 +57,12 @@ class MetadataSession {
   bool is_settled(PartitionId partition_id) const;
   // Errors: kUnavailable if an earlier mutation is still unsettled at `deadline`.
   Task<Result<void>> wait_until_settled(PartitionId partition_id, Deadline deadline);
+  // Returns the latest deadline of the unsettled changes that were abandoned at `start_time` or
+  // later, outside `excluded_partition_id`. Lock requests do not count.
+  std::optional<Deadline> find_unsettled_deadline(TimePoint start_time,
+                                                  PartitionId excluded_partition_id) const;
+  // Notified after each settlement.
+  WaitQueue& get_settlement_queue() { return change_settled_; }
   // Succeeds once the partition has replicated a mutation that changes nothing.
   Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
 
@@ -81,6 +87,12 @@ class MetadataSession {
  private:
   // The result of the abort that settled a sequence.
   using Settlement = std::optional<Result<proto::MutationResponse>>;
+
+  struct UnsettledChange {
+    PartitionId partition_id = 0;
+    TimePoint abandon_time;
+    Deadline deadline;
+  };
 
   struct PartitionState {
     // The sequences in progress and those in `unsettled_epochs`.
@@ -110,6 +122,9 @@ class MetadataSession {
   uint64_t client_id_;
   uint64_t next_sequence_ = 1;
   std::map<PartitionId, PartitionState> partitions_;
+  // By sequence.
+  std::map<uint64_t, UnsettledChange> unsettled_changes_;
+  WaitQueue change_settled_;
   TaskScope scope_;
 };
 

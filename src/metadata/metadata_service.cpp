@@ -5,7 +5,9 @@
 #include "metadata/operations/request_validation.h"
 #include "metadata/partition_leader.h"
 #include "metadata/proposal.h"
+#include "metadata/queries/partition_queries.h"
 #include "metadata/queries/read_handlers.h"
+#include "metadata/queries/time_slice.h"
 #include "metadata/queue_timeouts.h"
 #include "metadata/snapshots/snapshot_service.h"
 #include "metadata/volumes/volume_service.h"
@@ -143,6 +145,31 @@ Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(Replica& replica,
                                                                   request_context.deadline);
 }
 
+// Reads the inodes of `request` into the cache, one at a time between the partition's other work. A
+// new leader has read none of the files that its clients register again.
+Task<Result<void>> load_watched_files(PartitionService& partition,
+                                      const proto::UpdateSessionRequest& request,
+                                      std::shared_ptr<Semaphore> mutex, Deadline deadline) {
+  Runtime& runtime = partition.get_runtime();
+  std::optional<Semaphore::Permit> permit;
+  TimeSlice slice(runtime);
+  for (const proto::WatchedFile& file : request.added_files()) {
+    if (slice.has_ended()) {
+      if (!permit) permit = co_await mutex->acquire(1, deadline);
+      co_await runtime.yield();
+      if (!permit || runtime.get_time() >= deadline) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "the inodes of {} watches were not read by the deadline",
+                             request.added_files_size());
+      }
+      slice.renew();
+    }
+    proto::InodeRecord buffer;
+    std::ignore = find_readable_inode(partition.get_tables(), decode_watched_file(file), buffer);
+  }
+  co_return {};
+}
+
 // It needs no read barrier, because the table notifies every command that is applied later.
 Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     Replica& replica, PartitionService& partition, proto::UpdateSessionRequest request,
@@ -163,6 +190,15 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
                                                    kSessionPollDuration);
     }
   }
+  const uint64_t connection_id = header.is_relayed ? 0 : request_context.connection_id;
+  if (PartitionLeader* leader = partition.find_leader();
+      leader != nullptr && request.added_files_size() > 1) {
+    leader->get_sessions().update_session(request, connection_id);
+    FileWatchTable& table = leader->get_file_watch_table();
+    table.start_registration(request.client_id());
+    QFS_CO_RETURN_IF_ERROR(co_await load_watched_files(partition, request, table.get_load_mutex(),
+                                                       request_context.deadline));
+  }
   proto::UpdateSessionResponse response;
   while (PartitionLeader* leader = partition.find_leader()) {
     FileWatchTable& table = leader->get_file_watch_table();
@@ -172,8 +208,7 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
       co_return make_error(ErrorCode::kUnavailable, "awaited_record_sequence={} is not committed",
                            request.awaited_record_sequence());
     }
-    ClientSession& session = leader->get_sessions().update_session(
-        request, header.is_relayed ? 0 : request_context.connection_id);
+    ClientSession& session = leader->get_sessions().update_session(request, connection_id);
     table.update_watches(request, session, response);
     *response.mutable_status() = session.report_status();
     response.set_lock_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
@@ -246,10 +281,10 @@ void MetadataService::register_with(GroupHost& group_host) {
   group_host.register_handler<PartitionService>(kUpdateSession, &handle_update_session);
   group_host.get_rpc_server().register_handler(
       kRenewSessions,
-      [this](auto request, RequestContext) -> Task<Result<proto::RenewSessionsResponse>> {
+      [this](auto request, RequestContext context) -> Task<Result<proto::RenewSessionsResponse>> {
         QFS_CO_RETURN_IF_ERROR(
             validate_list_length("sessions", request.sessions_size(), kMaxPartitionCount));
-        co_return context_->session_registry->renew_sessions(request,
+        co_return context_->session_registry->renew_sessions(request, context.connection_id,
                                                              Runtime::get_current().get_time());
       });
   group_host.register_handler<PartitionService>(kClearHints, &handle_clear_hints);

@@ -1,6 +1,7 @@
 #include "client/sessions/session_set.h"
 
 #include "protocol/session_methods.h"
+#include "rpc/clock_drift.h"
 
 namespace quorumfs {
 namespace {
@@ -49,6 +50,14 @@ void SessionSet::start_update(PartitionId partition_id) {
   if (!std::exchange(session.is_running, true)) tasks_.spawn(run_session(partition_id));
 }
 
+bool SessionSet::may_have_reconnected(const Session& session) const {
+  const std::optional<Peer> leader = cluster_view_.find_peer(session.connected_leader_id);
+  const TimePoint now = runtime_.get_time();
+  return leader && !session.is_relayed &&
+         rpc_client_.get_connection_age_at(*leader, Lane::kLatency, now) <
+             subtract_clock_drift(now - session.response_time);
+}
+
 void SessionSet::request_update(PartitionId partition_id) {
   sessions_[partition_id].needs_update = true;
   start_update(partition_id);
@@ -58,19 +67,26 @@ void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id
   Session& session = sessions_[partition_id];
   session.handled_change_ids.push_back(change_id);
   const NodeId leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
-  if (leader_id == 0 || leader_id != session.connected_leader_id || session.is_relayed ||
-      session.handled_change_ids.size() >
-          kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
-    return request_update(partition_id);
-  }
-  // Responses would be a third of the leader's messages. The next update repeats the id.
   proto::UpdateSessionRequest request;
   request.set_client_id(metadata_.get_client_id());
   request.add_acknowledged_change_ids(change_id);
+  if (leader_id == 0 || leader_id != session.connected_leader_id || session.is_relayed ||
+      session.handled_change_ids.size() >
+          kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
+    // A registration can take longer than the leader waits for this.
+    if (session.is_updating) tasks_.spawn(send_acknowledgement(partition_id, request));
+    return request_update(partition_id);
+  }
+  // Responses would be a third of the leader's messages. The next update repeats the id.
   const RoutingHeader header{partition_id, metadata_.get_leadership(partition_id).term};
   session.needs_update |= !rpc_client_.send(*cluster_view_.find_peer(leader_id), kUpdateSession,
                                             request, encode_routing_header(header));
   start_update(partition_id);
+}
+
+Task<void> SessionSet::send_acknowledgement(PartitionId partition_id,
+                                            proto::UpdateSessionRequest request) {
+  std::ignore = co_await send_request(partition_id, std::move(request));
 }
 
 void SessionSet::release_leases(PartitionId partition_id, const proto::ReadLeaseRequest& release) {
@@ -174,6 +190,8 @@ std::optional<proto::UpdateSessionRequest> SessionSet::collect_update(PartitionI
     is_due = true;
     if (has_watches) watch_handler_->handle_lost_watches(partition_id, request);
   }
+  // The leader sends its notifications on the connection of the last update.
+  is_due |= session.needs_renewals() && may_have_reconnected(session);
   if (has_watches) {
     is_due |= watch_handler_->collect_updates(partition_id, request);
   } else {
@@ -210,6 +228,7 @@ Task<void> SessionSet::deliver_update(PartitionId partition_id,
     const uint64_t registration_id = response->status().registration_id();
     const bool is_new = std::exchange(session.registration_id, registration_id) != registration_id;
     session.connected_leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
+    session.response_time = runtime_.get_time();
     session.lock_timeout = response->lock_timeout_ms() * 1ms;
     if (watch_handler_ == nullptr) break;
     watch_handler_->handle_response(partition_id, request, *response);

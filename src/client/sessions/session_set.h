@@ -66,9 +66,10 @@ class SessionSet {
 
  private:
   struct Session {
-    // These three are from the last response to an update.
+    // These four are from the last response to an update.
     uint64_t registration_id = 0;
     NodeId connected_leader_id = 0;
+    TimePoint response_time;
     Duration lock_timeout{0};
     uint64_t update_count = 0;
     uint64_t claim_holder_id = 0;
@@ -95,7 +96,10 @@ class SessionSet {
     TimePoint get_renewal_time() const;
   };
 
+  // Returns whether the connection to the session's leader may be newer than its last update.
+  bool may_have_reconnected(const Session& session) const;
   void request_update(PartitionId partition_id);
+  Task<void> send_acknowledgement(PartitionId partition_id, proto::UpdateSessionRequest request);
   void handle_notification(const proto::SessionStatus& status);
   void handle_status(const proto::SessionStatus& status);
   Task<void> run_session(PartitionId partition_id);

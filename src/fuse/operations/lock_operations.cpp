@@ -130,7 +130,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   const absl::Cleanup decrement_call_count = [&] {
     if (is_mapped) --context.mapped_lock_call_count;
   };
-  // The removal of a deleted file that nobody claims would end its locks.
+  // Nodes of 0.6.0 remove a deleted file that nobody claims, and its locks with it.
   if (FileClaim& claim = context.open_files.at(open_handle).claim; !claim) {
     claim = context.client.claim_file(node->handle);
   }

@@ -44,6 +44,8 @@ void delete_unclaimed_files(PartitionTables& tables, const proto::DeleteUnclaime
   for (const InodeId inode_id : command.inode_ids()) {
     InodeUpdate file(tables, inode_id);
     if (!file.exists() || !tables.retained_files.is_unclaimed(file.get_record())) continue;
+    // The leader omits a locked file, but a lock can precede its command in the log.
+    if (file.get_record().has_file_locks() && tables.has_feature(kCorrectionsFeature)) continue;
     if (file.get_record().is_linkable() &&
         tables.key_locks.find_lock(make_inode_lock_key(inode_id)) != nullptr) {
       // A prepared link needs the inode, so its retention starts again.

@@ -54,9 +54,9 @@ ClientSession& ClientSessionTable::update_session(const proto::UpdateSessionRequ
         std::exchange(entries_.at(client_id).claim_holder_id, holder_id));
     client_ids_by_claim_holder_id_[holder_id] = client_id;
   }
-  if (!std::exchange(session.is_registered, true)) {
-    registry_.add_session(client_id, partition_id_, session.get_registration_id());
-  }
+  session.is_registered = true;
+  registry_.add_session(client_id, partition_id_, session.get_registration_id(),
+                        session.get_connection_id());
   return session;
 }
 
@@ -82,6 +82,7 @@ TimePoint ClientSessionTable::get_claim_renewal_time(uint64_t holder_id) const {
 Task<void> ClientSessionTable::expire_sessions(std::function<void(uint64_t)> handle_timeout,
                                                Duration retention) {
   while (true) {
+    registry_.confirm_leadership(partition_id_, runtime_.get_time() + kRegistrationTimeout);
     // After a pause of this process, renewals may be waiting in its sockets.
     const TimePoint check_time = runtime_.get_time() + kSessionRenewalInterval;
     co_await runtime_.sleep_until(check_time);

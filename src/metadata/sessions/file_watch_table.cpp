@@ -95,11 +95,17 @@ Task<void> FileWatchTable::run_background_work() {
   watches_changed_.notify_all();
 }
 
+void FileWatchTable::start_registration(uint64_t client_id) {
+  recorder_.start_registration(client_id);
+  watches_changed_.notify_all();
+}
+
 void FileWatchTable::update_watches(const proto::UpdateSessionRequest& request,
                                     ClientSession& session,
                                     proto::UpdateSessionResponse& response) {
   const uint64_t client_id = request.client_id();
   if (request.sequence() != 0 && request.sequence() < session.update_sequence) return;
+  if (request.sequence() != 0) start_registration(client_id);
   if (request.ends_watches()) {
     remove_watches(client_id, session);
     session.watched_files.clear();
@@ -199,7 +205,10 @@ Task<void> FileWatchTable::notify_after_registrations(FileHandle handle, FileCha
 
 std::vector<uint64_t> FileWatchTable::list_affected_clients(FileHandle handle,
                                                             const FileChange& change) const {
-  std::vector<uint64_t> client_ids;
+  std::vector<uint64_t> client_ids = recorder_.list_registering_clients(handle);
+  std::erase_if(client_ids, [&](uint64_t client_id) {
+    return client_id == change.client_id || watches_.contains({handle, client_id});
+  });
   for (auto watch = watches_.lower_bound({handle, 0});
        watch != watches_.end() && watch->first.first == handle; ++watch) {
     if (watch->first.second != change.client_id ||
@@ -227,9 +236,11 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
   }
   Sessions notified_sessions;
   for (const uint64_t client_id : client_ids) {
-    if (client_id != mutation_id.first) {
-      watches_.at({handle, client_id}).append_overlap_end_time =
-          runtime_.get_time() + kAppendOverlapPeriod;
+    if (const auto watch = watches_.find({handle, client_id}); watch == watches_.end()) {
+      // The client has yet to learn of the changes before this one.
+      notification->set_begin_offset(0);
+    } else if (client_id != mutation_id.first) {
+      watch->second.append_overlap_end_time = runtime_.get_time() + kAppendOverlapPeriod;
     }
     notified_sessions.emplace_back(client_id, sessions_.find_session(client_id))
         .second->add_change(notification);

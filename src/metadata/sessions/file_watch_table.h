@@ -34,6 +34,11 @@ class FileWatchTable {
   Task<void> run_background_work();
   const WatcherRecorder& get_recorder() const { return recorder_; }
 
+  // For a client with a session. Until it has registered all watches of the earlier terms, it is
+  // notified of each file that it may watch.
+  void start_registration(uint64_t client_id);
+  // For the requests that read many inodes from the disk.
+  std::shared_ptr<Semaphore> get_load_mutex() const { return load_mutex_; }
   // Adds and removes the watches of `request`, and sets their fields of `response`.
   void update_watches(const proto::UpdateSessionRequest& request, ClientSession& session,
                       proto::UpdateSessionResponse& response);
@@ -75,6 +80,7 @@ class FileWatchTable {
   ClientSessionTable& sessions_;
   const Duration timeout_;
   WaitQueue watches_changed_;
+  const std::shared_ptr<Semaphore> load_mutex_ = std::make_shared<Semaphore>(1);
   prometheus::Counter& timeout_counter_;
   // By file and client id.
   absl::btree_map<std::pair<FileHandle, uint64_t>, Watch> watches_;

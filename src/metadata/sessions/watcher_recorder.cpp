@@ -38,14 +38,38 @@ WatcherRecorder::WatcherRecorder(Replica& replica, const Partition& partition,
 }
 
 void WatcherRecorder::end_registration_period() {
-  awaited_client_ids_.clear();
-  awaited_unlisted_ids_.clear();
-  registration_ended_.set();
+  has_period_ended_ = true;
+  awaited_client_ids_ = registering_client_ids_;
+  absl::erase_if(awaited_unlisted_ids_,
+                 [this](uint64_t client_id) { return !awaited_client_ids_.contains(client_id); });
+  if (awaited_client_ids_.empty()) registration_ended_.set();
+}
+
+void WatcherRecorder::start_registration(uint64_t client_id) {
+  if (has_period_ended_) return;
+  if (!are_records_complete(partition_.get_tables(), lineage_)) {
+    awaited_client_ids_.insert(client_id);
+    awaited_unlisted_ids_.insert(client_id);
+  }
+  if (awaited_client_ids_.contains(client_id)) registering_client_ids_.insert(client_id);
 }
 
 void WatcherRecorder::finish_registration(uint64_t client_id) {
   awaited_client_ids_.erase(client_id);
   awaited_unlisted_ids_.erase(client_id);
+  registering_client_ids_.erase(client_id);
+  if (has_period_ended_ && awaited_client_ids_.empty()) registration_ended_.set();
+}
+
+std::vector<uint64_t> WatcherRecorder::list_registering_clients(FileHandle handle) const {
+  std::vector<uint64_t> client_ids;
+  for (const uint64_t client_id : registering_client_ids_) {
+    if (awaited_unlisted_ids_.contains(client_id) ||
+        includes_client(get_table().get_watcher_ids(handle), client_id)) {
+      client_ids.push_back(client_id);
+    }
+  }
+  return client_ids;
 }
 
 Task<void> WatcherRecorder::run_background_work() {
@@ -91,6 +115,7 @@ void WatcherRecorder::remove_watcher(FileHandle handle) {
 }
 
 void WatcherRecorder::remove_client(uint64_t client_id) {
+  finish_registration(client_id);
   unlisted_watch_times_.erase(client_id);
   if (watching_client_ids_.erase(client_id) > 0) enqueue_record(make_client_record_key(client_id));
 }
@@ -100,14 +125,17 @@ std::shared_ptr<Event> WatcherRecorder::find_pending_batch(uint64_t sequence) co
 }
 
 bool WatcherRecorder::may_lack_watches(FileHandle handle, uint64_t writer_id) const {
-  if (registration_ended_.is_set()) return false;
+  if (has_period_ended_) return false;
+  const auto is_absent = [&](uint64_t client_id) {
+    return client_id != writer_id && !registering_client_ids_.contains(client_id);
+  };
   const auto has_other_client = [&](const absl::btree_set<uint64_t>& client_ids) {
-    return client_ids.size() > client_ids.count(writer_id);
+    return std::ranges::any_of(client_ids, is_absent);
   };
   const auto is_awaited = [&](uint64_t client_id) {
     return client_id == kAnyWatcherId
                ? has_other_client(awaited_client_ids_)
-               : client_id != writer_id && awaited_client_ids_.contains(client_id);
+               : is_absent(client_id) && awaited_client_ids_.contains(client_id);
   };
   return !are_records_complete(partition_.get_tables(), lineage_) ||
          has_other_client(awaited_unlisted_ids_) ||

@@ -40,10 +40,14 @@ class WatcherRecorder {
 
   // Runs until it is cancelled.
   Task<void> run_background_work();
-  // Until this call, the watchers of earlier terms stay recorded.
+  // The watchers of earlier terms stay recorded until this call, or until they finish a
+  // registration that has started before it.
   void end_registration_period();
-  // The same for one client, which has registered all its watches.
+  // The client has a session with this leader.
+  void start_registration(uint64_t client_id);
   void finish_registration(uint64_t client_id);
+  // Returns the clients with an unfinished registration that may have watched the file.
+  std::vector<uint64_t> list_registering_clients(FileHandle handle) const;
 
   // Returns the sequence for find_pending_batch(), or 0 if the watch is recorded already.
   uint64_t add_watcher(FileHandle handle, uint64_t client_id);
@@ -53,7 +57,8 @@ class WatcherRecorder {
   // Returns an event that is set when `sequence` may have been recorded, or this object is
   // destroyed. Returns null if `sequence` is not pending.
   std::shared_ptr<Event> find_pending_batch(uint64_t sequence) const;
-  // Returns whether a client other than `writer_id` may still register a watch of an earlier term.
+  // Returns whether a client other than `writer_id` may have watched the file in an earlier term,
+  // and may still start its registration.
   bool may_lack_watches(FileHandle handle, uint64_t writer_id) const;
   bool may_have_other_watcher(InodeId inode_id, uint64_t client_id) const {
     return quorumfs::may_have_other_watcher(partition_.get_tables(), lineage_, inode_id, client_id);
@@ -79,10 +84,14 @@ class WatcherRecorder {
   const ClientSessionTable& sessions_;
   const ListWatchers list_watchers_;
   const uint64_t lineage_;
+  bool has_period_ended_ = false;
+  // No client is awaited any more.
   Event registration_ended_;
   // The recorded clients of earlier terms that may still register, and the unlisted ones of those.
   absl::btree_set<uint64_t> awaited_client_ids_;
   absl::btree_set<uint64_t> awaited_unlisted_ids_;
+  // The awaited clients that have started their registration.
+  absl::btree_set<uint64_t> registering_client_ids_;
   absl::btree_set<uint64_t> watching_client_ids_;
   // For each unlisted client, when it last added a watch that the file's record lacks.
   std::map<uint64_t, TimePoint> unlisted_watch_times_;

@@ -16,7 +16,7 @@ uint64_t to_key_time(int64_t time_ns) { return std::max<int64_t>(time_ns, 0); }
 
 RetainedFileTable::RetainedFileTable(GroupStore& store, const InodeTable& inodes,
                                      proto::PartitionStatistics& statistics)
-    : store_(store), statistics_(statistics) {
+    : store_(store), inodes_(inodes), statistics_(statistics) {
   std::vector<std::pair<uint64_t, InodeId>> records;
   store_.scan(keys::get_tag_begin(keys::kRetainedFileTag),
               keys::get_tag_end(keys::kRetainedFileTag),
@@ -65,7 +65,9 @@ std::vector<InodeId> RetainedFileTable::list_unclaimed_files(uint64_t end_ordina
   std::vector<InodeId> inode_ids;
   for (const auto& [ordinal, inode_id] : unclaimed_inode_ids_) {
     if (ordinal >= end_ordinal || inode_ids.size() == limit) break;
-    inode_ids.push_back(inode_id);
+    proto::InodeRecord buffer;
+    const proto::InodeRecord* inode = inodes_.find_inode(inode_id, buffer);
+    if (inode == nullptr || !inode->has_file_locks()) inode_ids.push_back(inode_id);
   }
   return inode_ids;
 }

@@ -24,6 +24,7 @@ class RetainedFileTable {
 
   // Files are numbered in the order of add_file(). The numbers differ between replicas.
   uint64_t get_next_ordinal() const { return next_ordinal_; }
+  // Omits the files with locks, which their deletion would end.
   std::vector<InodeId> list_unclaimed_files(uint64_t end_ordinal, size_t limit) const;
   size_t get_unclaimed_count() const { return unclaimed_inode_ids_.size(); }
   // False for an inode that is not retained.
@@ -45,6 +46,7 @@ class RetainedFileTable {
   void index_file(const proto::InodeRecord& inode, uint64_t key_time_ns);
 
   GroupStore& store_;
+  const InodeTable& inodes_;
   proto::PartitionStatistics& statistics_;
   // By the handle that their readers have.
   absl::btree_map<FileHandle, File> files_;

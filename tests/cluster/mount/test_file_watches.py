@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import subprocess
 import sys
 import termios
 import time
@@ -27,6 +28,7 @@ from test_page_writes import map_file
 
 # The renewal interval of 5 s, and the search for a new leader.
 MAX_UPDATE_SECONDS = 10
+PARTITION_MASK = 4095
 LONG_TIMEOUT_SETTINGS = {
     "metadata.watch_timeout_ms": 20_000, "client.write_timeout_ms": 30_000,
     "client.operation_timeout_ms": 30_000,
@@ -536,3 +538,30 @@ def test_size_is_current_after_the_leader_is_paused(start_cluster):
         cluster.pause_nodes(leader_indexes)
         write_until_acknowledged(writer, b"data")
         assert count_readable_bytes(reader) == 4
+
+
+def reset_connections(pid, node_address):
+    """Return the number of TCP connections from the process to the node that were reset."""
+    sockets = subprocess.check_output(["ss", "-Htnp", "dst", node_address], text=True, timeout=60)
+    addresses = [line.split()[3:5] for line in sockets.splitlines() if f"pid={pid}," in line]
+    return sum(bool(subprocess.run(["ss", "-HtK", "src", local, "dst", remote], timeout=60,
+                                   capture_output=True).stdout) for local, remote in addresses)
+
+
+def test_mount_that_has_reconnected_is_notified(shared_cluster, shared_directories):
+    """The changes of another file reopen the connection before the mount notices its end."""
+    reader_directory, writer_directory = shared_directories
+    with open_descriptor(writer_directory / "log", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(reader_directory / "other", os.O_WRONLY | os.O_CREAT) as other, \
+            open_descriptor(reader_directory / "log", os.O_RDONLY) as reader, \
+            repeat_in_background(lambda: os.pwrite(other, b"x", 0)):
+        timeout_count = sum_counter(shared_cluster, "metadata_watch_timeouts_total")
+        status = shared_cluster.get_report("status")
+        leader = status["partitions"][os.fstat(reader).st_ino & PARTITION_MASK]["leader"]
+        address = next(node["address"] for node in status["nodes"] if node["name"] == leader)
+        for size in range(1, 6):
+            if reset_connections(shared_cluster.get_pid(0, "client"), address) == 0:
+                pytest.skip("ss cannot reset a connection")
+            os.ftruncate(writer, size)
+            assert count_readable_bytes(reader) == size
+            assert sum_counter(shared_cluster, "metadata_watch_timeouts_total") == timeout_count

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
 from test_locks import try_flock
@@ -116,12 +117,15 @@ def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
     assert run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
-def test_fencing_excludes_a_descendant_that_a_subreaper_has_adopted(cluster):
+@pytest.mark.xfail(raises=KnownIssue, strict=True,
+                   reason="/proc does not show which children of a subreaper it has adopted")
+def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
     # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
     program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
                "time.sleep(0.1); subprocess.run(sys.argv[1:])")
     runner = [sys.executable, "-c", program]
-    assert not run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
+    check_known_issue(run_in_new_session(is_adopted_descendant_fenced, cluster, runner),
+                      "the adopted descendant removed the next holder's file")
 
 
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
@@ -145,14 +149,21 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         os.unlink(first / "temporary")
 
 
-def test_fencing_covers_only_the_mount_that_held_the_lock(cluster):
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="only one client knows of the lock")
+@pytest.mark.parametrize("client", ["mount", "library"])
+def test_former_holder_is_fenced_on_another_client(cluster, client):
     first, second = cluster.mounts
+    open_data = {"mount": lambda: open(second / "data", "wb"),
+                 "library": lambda: quorumfs.FileSystem(cluster.config_path).open("/data", "wb")}
     with open_descriptor(first / "lock", os.O_RDWR | os.O_CREAT) as lock:
         assert try_flock(lock)
         take_over_lock(cluster)
         with expect_errno(errno.EIO):
             (first / "data").write_bytes(b"old")
-        (second / "data").write_bytes(b"old")
+        with contextlib.suppress(OSError), open_data[client]() as file:
+            file.write(b"old")
+        check_known_issue((second / "data").read_bytes() == b"new",
+                          "the former holder replaced the next holder's data")
 
 
 def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):

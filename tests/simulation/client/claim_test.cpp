@@ -86,6 +86,22 @@ TEST_F(ClientClaimTest, ClaimOfAPausedClientSurvivesAChangeOfLeader) {
   EXPECT_EQ(read_text(*first), "contents");
 }
 
+TEST_F(ClientClaimTest, ClaimMovesAwayFromALeaderWhoseDiskReadHangs) {
+  remove_file();
+  simulator.run_for(3 * kClaimInterval);
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    const std::shared_ptr<Replica> replica =
+        cluster.find_node(index)->find_group_host()->find_replica(
+            get_inode_partition(file.inode_id));
+    if (!replica->is_leader()) continue;
+    cluster.get_host(index).get_disk().set_uncached_keys([](auto) { return true; });
+    cluster.get_host(index).get_disk().set_urgent_reads_hung(true);
+  }
+  std::ignore = run(*second, second->create_file(kRootInodeId, "other", CreateMode::kExclusive));
+  simulator.run_for(2 * kClaimTimeout);
+  EXPECT_FALSE(is_file_gone());
+}
+
 TEST_F(ClientClaimTest, ExpiredClaimLosesOnlyTheFilesThatWereDeletedMeanwhile) {
   const FileClaim other_claim = first->claim_file(create_file("other"));
   simulator.run_for(3 * kClaimInterval);

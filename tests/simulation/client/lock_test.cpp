@@ -1,6 +1,9 @@
 #include "client/lock_manager.h"
 #include "client_fixture.h"
 #include "metadata/sessions/file_lock_table.h"
+#include "partition_outage_fixture.h"
+#include "protocol/claim_timing.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -321,6 +324,80 @@ TEST_F(ClientLockTest, WriteUnderTheLockOfADeletedFileGivesFileGone) {
   simulator.run_for(lock_timeout);
   EXPECT_TRUE(is_error(append_text(*first, "a"), ErrorCode::kFileGone));
 }
+
+TEST_F(ClientLockTest, LockOfADeadClientExpiresDuringFrequentChangesOfLeader) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  first.reset();
+  for (int restart_count = 0; restart_count < 4; ++restart_count) {
+    for (const int index : cluster.get_leader_indexes()) {
+      cluster.crash_node(index);
+      ASSERT_TRUE(is_ok(cluster.start_node(index)));
+    }
+    simulator.run_for(lock_timeout * 7 / 10);
+  }
+  const Result<void> result = set_lock(*second, LockType::kExclusive);
+  ASSERT_TRUE(result || has_error(result, ErrorCode::kWouldBlock));
+  check_known_issue(result.has_value(), "each leader starts the timeout of a lock again",
+                    "the lock is still held");
+}
+
+TEST_F(ClientLockTest, DeletedFileStaysUntilItsLastLockEnds) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  create_file("file", CreateMode::kRecreate);
+  ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "file"))));
+  simulator.run_for(3 * kUnclaimedFileRetention);
+  EXPECT_TRUE(is_error(set_lock(*second, LockType::kExclusive), ErrorCode::kWouldBlock));
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kUnlocked)));
+  simulator.run_for(3s);
+  EXPECT_TRUE(is_error(set_lock(*second, LockType::kExclusive), ErrorCode::kFileGone));
+}
+
+// The parameter is the lock to which the holder changes its exclusive one.
+class LockHandoverTest : public PartitionOutageFixture,
+                         public testing::WithParamInterface<LockType> {
+ protected:
+  LockHandoverTest() { get_value(set_lock(*first, LockType::kExclusive)); }
+
+  Result<void> set_lock(Client& client, LockType type) {
+    return run(client, client.get_lock_manager().set_lock(file.inode_id, {.type = type}));
+  }
+
+  void cancel_truncation() {
+    TaskScope scope(first->get_runtime());
+    std::optional<Result<FileAttributes>> result;
+    scope.spawn(detail::store_result(first->set_attributes(data_file, {.size = 1}), result));
+    simulator.run_for(10ms);
+    ASSERT_FALSE(result);
+  }
+
+  const FileHandle data_file =
+      write_new_file(*first, create_directory_in(kFailingPartitionId), "data", "contents");
+};
+
+TEST_P(LockHandoverTest, CancelledChangeInAnotherPartitionPrecedesTheNextHolder) {
+  for (int index = 0; index < kVoterNodeCount; ++index) {
+    if (find_replica(index, kFailingPartitionId) == nullptr) continue;
+    simulator.get_host("first").set_link_delay(cluster.get_host(index), 400ms);
+  }
+  cancel_truncation();
+  ASSERT_TRUE(is_ok(set_lock(*first, GetParam())));
+  ASSERT_TRUE(is_ok(set_lock(*second, LockType::kShared)));
+  get_value(run(*second, second->set_attributes(data_file, {.size = 2})));
+  simulator.run_for(5s);
+  EXPECT_EQ(get_value(run(*second, second->get_attributes(data_file))).size, 2);
+}
+
+TEST_P(LockHandoverTest, PartitionWithoutAMajorityDelaysOnlyOneHandover) {
+  pause_failing_partition(/*includes_leader=*/true);
+  cancel_truncation();
+  ASSERT_TRUE(is_ok(set_lock(*first, GetParam())));
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  ASSERT_TRUE(is_ok(set_lock(*first, GetParam())));
+  EXPECT_LT(elapsed, 1s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, LockHandoverTest,
+                         testing::Values(LockType::kUnlocked, LockType::kShared));
 
 }  // namespace
 }  // namespace quorumfs

@@ -373,6 +373,56 @@ TEST_P(FileWatchTest, NewLeaderAwaitsTheLastPageOfARegistration) {
   EXPECT_EQ(observer->size, 7);
 }
 
+// Returns observers of absent files, whose handles precede those of all files.
+std::vector<std::shared_ptr<SizeObserver>> add_watches(WatchingClient& reader, uint64_t count) {
+  std::vector<std::shared_ptr<SizeObserver>> observers;
+  for (uint64_t generation = 2; generation < count + 2; ++generation) {
+    const FileHandle handle{kRootInodeId, generation};
+    observers.push_back(std::make_shared<SizeObserver>(*reader.client, handle));
+    reader.watcher.add_watch(handle, observers.back());
+  }
+  return observers;
+}
+
+TEST_P(FileWatchTest, WatcherIsNotifiedDuringARegistrationThatExceedsTheTimeout) {
+  WatchingClient& reader = add_client();
+  const auto observers = add_watches(reader, 12 * kMaxPageLength);
+  const auto observer = watch_file(reader, file);
+  simulator.run_for(5s);
+  simulator.get_host("client.0").set_network_delay(25ms);
+  observer->update_delay = {};
+  replace_leader();
+  for (uint64_t size = 2; size < 10; ++size) {
+    get_value(run_task(writer, writer.set_attributes(file, {.size = size})));
+    ASSERT_EQ(observer->size, size);
+  }
+}
+
+TEST_F(FileWatchTest, RegistrationOfUncachedFilesDoesNotFailWrites) {
+  WatchingClient& reader = add_client();
+  std::vector<std::shared_ptr<SizeObserver>> observers;
+  const auto observer = watch_file(reader, file);
+  // Each absent inode has its own key.
+  for (uint64_t counter = 1000; counter < 2000; ++counter) {
+    const FileHandle handle{make_inode_id(get_inode_partition(file.inode_id), counter), 1};
+    observers.push_back(std::make_shared<SizeObserver>(*reader.client, handle));
+    reader.watcher.add_watch(handle, observers.back());
+  }
+  simulator.run_for(5s);
+  for (int index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.get_host(index).get_disk().enable_cold_cache();
+    cluster.get_host(index).get_disk().set_injected_delay(10ms);
+  }
+  const uint64_t term = find_replica(leader_index)->get_term();
+  TaskScope scope(cluster.get_host(leader_index));
+  scope.spawn(hand_over(*cluster.find_node(leader_index)->find_group_host()));
+  wait_for_leader(term + 1);
+  for (uint64_t offset = 1; offset < 10; ++offset) {
+    ASSERT_TRUE(is_ok(run_task(writer, write_byte(file, offset))));
+    ASSERT_EQ(observer->size, offset + 1);
+  }
+}
+
 TEST_P(FileWatchTest, WatcherBeyondTheLimitOfUnlistedClientsIsKnownToTheNextLeader) {
   std::vector<FileHandle> handles;
   while (clients.size() <= WatcherRecorder::kMaxUnlistedClientCount) {

@@ -223,7 +223,10 @@ TEST_F(FileTest, ByteRangeLocksConflictSplitAndSurviveARestart) {
   get_value(apply(release));
   EXPECT_TRUE(try_lock(proto::LOCK_TYPE_EXCLUSIVE, 0, 200));
   get_value(mutate(make_remove(kRootInodeId, "file")));
-  delete_unclaimed_files();
+  // Below kCorrectionsFeature, this command also deletes a file that has locks.
+  proto::PartitionCommand deletion;
+  deletion.mutable_delete_unclaimed_files()->add_inode_ids(file.inode_id());
+  get_value(apply(deletion));
   EXPECT_TRUE(get_tables().file_locks.get_holders().empty());
   EXPECT_EQ(store.count_keys(keys::kFileLocksTag) + store.count_keys(keys::kLockHolderTag), 0);
 }

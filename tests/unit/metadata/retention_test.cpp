@@ -43,6 +43,22 @@ TEST_F(RetentionTest, ClaimThatPrecedesTheDeletionInTheLogPreventsIt) {
   }
 }
 
+TEST_F(RetentionTest, LockThatPrecedesTheDeletionInTheLogPreventsIt) {
+  proto::PartitionCommand finalization;
+  finalization.set_raise_format_version(kCorrectionsFeature.version);
+  get_value(apply(finalization));
+  get_value(mutate(make_remove(kRootInodeId, "file")));
+  proto::MutationRequest request;
+  request.mutable_set_file_lock()->set_inode_id(file.inode_id());
+  request.mutable_set_file_lock()->mutable_lock()->set_type(proto::LOCK_TYPE_EXCLUSIVE);
+  request.mutable_set_file_lock()->mutable_lock()->set_end(1);
+  get_value(mutate(request));
+  proto::PartitionCommand deletion;
+  deletion.mutable_delete_unclaimed_files()->add_inode_ids(file.inode_id());
+  get_value(apply(deletion));
+  EXPECT_EQ(store.count_keys(keys::kFileLocksTag), 1);
+}
+
 TEST_F(RetentionTest, UpdateOutOfSequenceChangesNothing) {
   EXPECT_EQ(update_claim(2, true), 0);
   EXPECT_EQ(update_claim(1, true), 1);
