@@ -143,6 +143,10 @@ Task<Result<FileSystemUsage>> Client::get_usage(InodeId inode_id) {
   co_return co_await components_->volume_statuses.apply_volume_limits(*this, inode_id, usage);
 }
 
+Task<Result<proto::MutationResponse>> Client::apply_mutation(proto::MutationRequest request) {
+  return components_->apply_mutation(std::move(request));
+}
+
 Task<Result<FileAttributes>> Client::mutate_inode(proto::MutationRequest request) {
   return components_->mutate_inode(std::move(request));
 }

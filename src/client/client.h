@@ -21,6 +21,7 @@ namespace proto {
 class Extent;
 class Credential;
 class MutationRequest;
+class MutationResponse;
 }  // namespace proto
 class DataPath;
 class FileReader;
@@ -164,6 +165,8 @@ class Client {
   FileReader& get_file_reader();
   // For the operations in subdirectories of client/. Returns the attributes of the response.
   Task<Result<FileAttributes>> mutate_inode(proto::MutationRequest request);
+  // The same with the whole response.
+  Task<Result<proto::MutationResponse>> apply_mutation(proto::MutationRequest request);
   Deadline get_operation_deadline() const;
   SessionSet& get_session_set();
 

@@ -1,5 +1,7 @@
 #include "fuse/caller/rename_paths.h"
 
+#include <sys/un.h>
+
 #include <climits>
 
 #include "fuse/caller/path_calls.h"
@@ -23,7 +25,38 @@ std::optional<SplitPath> read_path(pid_t thread_id, uint64_t path_address) {
   return SplitPath{path.substr(0, name_offset), path.substr(name_offset)};
 }
 
+// Returns the address of the path whose last component `call` creates without opening it.
+std::optional<uint64_t> find_created_path(const SystemCall& call) {
+  switch (call.number) {
+#ifdef SYS_mkdir
+    case SYS_mkdir:
+    case SYS_mknod:
+      return call.arguments[0];
+    case SYS_link:
+    case SYS_symlink:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+      return call.arguments[1];
+    case SYS_symlinkat:
+      return call.arguments[2];
+    case SYS_linkat:
+      return call.arguments[3];
+    case SYS_bind:
+      return call.arguments[1] + offsetof(sockaddr_un, sun_path);
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
+
+Task<std::string> read_created_name(CallerInspector& inspector, SystemCall call) {
+  const std::optional<uint64_t> address = find_created_path(call);
+  if (!address) co_return "";
+  co_return co_await inspector.run_memory_reader(
+      [call, address] { return read_path(call.thread_id, *address).value_or(SplitPath()).name; });
+}
 
 Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, std::string name) {
   co_return co_await inspector.run_memory_reader([call, name] {

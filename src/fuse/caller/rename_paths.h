@@ -15,5 +15,7 @@ Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, s
 // Returns the last component of the path in the first argument of `call`, or "" if it is
 // unreadable.
 Task<std::string> read_last_component(CallerInspector& inspector, SystemCall call);
+// The same for the new path of mkdir, mknod, symlink, link or bind. Returns "" for other calls.
+Task<std::string> read_created_name(CallerInspector& inspector, SystemCall call);
 
 }  // namespace quorumfs

@@ -62,13 +62,31 @@ bool MountTableMonitor::leads_to_mount_point(EntryKey entry) const {
   });
 }
 
+void MountTableMonitor::record_new_entry(const MountNode& node, EntryKey entry) {
+  if (S_ISREG(node.mode) && node.dentry.has_name() && node.dentry.key != entry) {
+    former_files_[0][node.dentry.key] = node.handle;
+  }
+}
+
+std::optional<FileHandle> MountTableMonitor::find_former_file(EntryKey entry) const {
+  for (const auto& files : former_files_) {
+    if (const auto found = files.find(entry); found != files.end()) return found->second;
+  }
+  return std::nullopt;
+}
+
 Task<void> MountTableMonitor::poll_mount_tables() {
   const auto read_tables = [device_number = context_.session.get_identity().device_number] {
     return RelatedMounts::read_from_kernel(device_number);
   };
+  TimePoint expiry_time;
   while (true) {
     co_await context_.client.get_runtime().sleep_until(poll_time_);
     poll_time_ = context_.get_time() + kPollInterval;
+    if (context_.get_time() >= expiry_time) {
+      former_files_[1] = std::exchange(former_files_[0], {});
+      expiry_time = context_.get_time() + kPollingPeriod;
+    }
     const bool has_claims = std::ranges::any_of(
         bind_mounts_, [](const auto& entry) { return !entry.second.claims.empty(); });
     if (!has_claims && context_.get_time() > last_use_time_ + kPollingPeriod) continue;
@@ -84,17 +102,22 @@ void MountTableMonitor::claim_bound_files(const std::map<int, std::string>& root
   for (const auto& [mount_id, root] : roots) {
     BindMount& mount = bind_mounts_[mount_id];
     const std::string former_root = std::exchange(mount.root, root);
+    const std::vector<EntryKey> entries = list_entries(nodes, root);
+    const std::optional<FileHandle> former_file =
+        entries.empty() ? std::nullopt : find_former_file(entries.back());
     if (!root.ends_with(kDeletedSuffix)) {
-      const std::vector<EntryKey> entries = list_entries(nodes, root);
       const auto node = entries.empty() ? nullptr : nodes.find_node_at_entry(entries.back());
       // The kernel reuses mount ids.
       if (former_root != root) mount.claims.clear();
       if (node && S_ISREG(node->mode)) mount.claims = {context_.client.claim_file(node->handle)};
+      if (!node && former_file && mount.claims.empty())
+        mount.claims = {context_.client.claim_file(*former_file)};
       continue;
     }
     const std::vector<std::string> names = split_names(root);
     if (former_root == root || (split_names(former_root) == names && !mount.claims.empty()))
       continue;
+    if (former_file) mount.claims.push_back(context_.client.claim_file(*former_file));
     for (const std::shared_ptr<MountNode>& node : nodes.list_attached_nodes()) {
       if (S_ISREG(node->mode) && was_at_path(nodes, *node, names))
         mount.claims.push_back(context_.client.claim_file(node->handle));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <tuple>
 
 #include "fuse/mount_point/related_mounts.h"
@@ -24,6 +25,8 @@ class MountTableMonitor {
   void record_lookup(EntryKey entry);
   // Returns whether the kernel would detach a mount if it invalidated `entry`.
   bool leads_to_mount_point(EntryKey entry) const;
+  // Call it before `entry` replaces the one entry that `node` records, which may be bind-mounted.
+  void record_new_entry(const MountNode& node, EntryKey entry);
   auto get_state_fields() {
     return std::tie(bind_mounts_, covered_paths_, poll_time_, last_use_time_);
   }
@@ -37,6 +40,7 @@ class MountTableMonitor {
     std::vector<FileClaim> claims;
   };
 
+  std::optional<FileHandle> find_former_file(EntryKey entry) const;
   Task<void> poll_mount_tables();
   void claim_bound_files(const std::map<int, std::string>& roots);
 
@@ -44,6 +48,8 @@ class MountTableMonitor {
   // Keyed by mount id.
   std::map<int, BindMount> bind_mounts_;
   std::set<std::string> covered_paths_;
+  // The entries that record_new_entry() has replaced in this polling period, and in the last one.
+  std::array<absl::flat_hash_map<EntryKey, FileHandle>, 2> former_files_;
   TimePoint poll_time_;
   TimePoint last_use_time_;
   BlockingPool reader_thread_;

@@ -48,10 +48,14 @@ Task<Result<void>> store_link_count(KernelRequest& request, std::shared_ptr<Moun
 }
 
 Task<std::shared_ptr<MountNode>> find_removed_node(KernelRequest& request, fuse_ino_t parent,
-                                                   std::string name) {
+                                                   std::string name, bool is_rename_target) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<MountNode> node =
-      context.node_selector.find_last_node(request.get_caller().pid, {parent, name});
+  // The kernel has then locked another inode than the node's, and decrements the count of that.
+  if (context.node_selector.has_private_node(request.get_caller().pid, {parent, name}))
+    co_return nullptr;
+  const std::vector<std::shared_ptr<MountNode>> nodes = context.node_selector.list_checked_nodes(
+      request.get_caller().pid, {parent, name}, is_rename_target);
+  const std::shared_ptr<MountNode> node = nodes.empty() ? nullptr : nodes.front();
   if (node || context.options.attribute_timeout == 0s) co_return node;
   // The kernel may have used a cached entry, and a node records only one of its entries.
   const Result<FileAttributes> attributes =
@@ -59,12 +63,23 @@ Task<std::shared_ptr<MountNode>> find_removed_node(KernelRequest& request, fuse_
   co_return attributes ? context.nodes.find_node(attributes->handle) : nullptr;
 }
 
+// Since the kernel's lookup, another client can have linked the inode, or moved it away.
+Task<bool> has_remaining_link(MountContext& context, InodeId inode_id,
+                              FileAttributes unlinked_inode) {
+  if (unlinked_inode.handle.inode_id == inode_id) co_return unlinked_inode.link_count > 0;
+  const Result<FileAttributes> attributes = co_await context.client.get_attributes({inode_id, 0});
+  co_return attributes ? attributes->link_count > 0 : !has_error(attributes, ErrorCode::kFileGone);
+}
+
 }  // namespace
 
 KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, std::string name,
-                                   Task<Result<void>> mutation, fuse_ino_t source_parent) {
+                                   Task<Result<FileAttributes>> mutation,
+                                   fuse_ino_t source_parent) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<MountNode> node = co_await find_removed_node(request, parent, name);
+  const bool may_hold_root_lock = parent == FUSE_ROOT_ID || source_parent == FUSE_ROOT_ID;
+  const std::shared_ptr<MountNode> node =
+      co_await find_removed_node(request, parent, name, source_parent != 0);
   const auto removal = std::make_shared<DentryState::LinkRemoval>(EntryKey(parent, name));
   const absl::Cleanup finish_removal = [&] { removal->reply_time = context.get_time(); };
   if (node && !S_ISDIR(node->mode)) {
@@ -74,13 +89,21 @@ KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, st
     removal->has_other_link = attributes.get_latest().link_count > 1;
     if (removal->has_other_link) {
       if (attributes.get_min_link_count() <= 1) attributes.record_change();
-      QFS_CO_RETURN_IF_ERROR(co_await store_link_count(
-          request, node, parent == FUSE_ROOT_ID || source_parent == FUSE_ROOT_ID));
+      QFS_CO_RETURN_IF_ERROR(co_await store_link_count(request, node, may_hold_root_lock));
     }
     attributes.record_link_removal();
     node->dentry.link_removal = removal;
   }
-  QFS_CO_RETURN_IF_ERROR(co_await mutation);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes unlinked_inode, co_await mutation);
+  if (node && !S_ISDIR(node->mode) && node->kernel_attributes.get_min_link_count() == 0 &&
+      co_await has_remaining_link(context, node->handle.inode_id, unlinked_inode)) {
+    removal->has_other_link = true;
+    node->kernel_attributes.record_change();
+    // The call cannot be repeated any more. A refresh that is blocked follows the reply instead.
+    const bool is_blocked = may_hold_root_lock && context.attribute_refresher.needs_root_lock();
+    co_await run_with_deadline(refresh_link_count(context, node),
+                               is_blocked ? context.get_time() + kKernelLockTimeout : kNoDeadline);
+  }
   co_return request.reply_success();
 }
 

@@ -9,10 +9,12 @@
 
 namespace quorumfs {
 
-// Runs `mutation`, which removes or replaces the entry `name` of `parent`, and replies.
+// Runs `mutation`, which removes or replaces the entry `name` of `parent`, and replies. Its result
+// has the attributes of the inode that has lost the link.
 // `source_parent` is the other directory that a rename has locked.
 KernelRequest::Handler remove_link(KernelRequest& request, fuse_ino_t parent, std::string name,
-                                   Task<Result<void>> mutation, fuse_ino_t source_parent = 0);
+                                   Task<Result<FileAttributes>> mutation,
+                                   fuse_ino_t source_parent = 0);
 // Call it before a reply with the attributes of `node`. After a timeout, has_pending_link_removal()
 // is still true.
 Task<void> wait_for_link_removal(MountContext& context, std::shared_ptr<MountNode> node);

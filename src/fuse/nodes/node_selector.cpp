@@ -43,12 +43,17 @@ bool NodeSelector::has_found_other_name(const Lookup& lookup, const MountNode& n
          });
 }
 
+bool NodeSelector::needs_move(const Lookup& lookup) const {
+  const std::shared_ptr<MountNode> node = nodes_.find_node(lookup.attributes.handle, lookup.entry);
+  return node && lookup.attributes.is_directory() && node->dentry.has_name() &&
+         (node->dentry.offered_entry || node->dentry.key.parent_id != lookup.entry.parent_id);
+}
+
 NodeSelector::Selection NodeSelector::select_node(const Lookup& lookup) {
   std::shared_ptr<MountNode> node = nodes_.find_node(lookup.attributes.handle, lookup.entry);
   if (!node) {
     node = nodes_.add_node(lookup.attributes);
-  } else if (lookup.attributes.is_directory() && node->dentry.has_name() &&
-             (node->dentry.offered_entry || node->dentry.key.parent_id != lookup.entry.parent_id)) {
+  } else if (needs_move(lookup)) {
     // The kernel gives ELOOP instead of moving a dentry below itself.
     const bool may_offer =
         !may_be_retrying(lookup) && !nodes_.is_within(lookup.entry.parent_id, *node);
@@ -74,8 +79,70 @@ NodeSelector::Selection NodeSelector::select_new_node(const Lookup& lookup) {
 NodeSelector::Selection NodeSelector::offer_move(const Lookup& lookup, MountNode& directory) {
   ++directory.lookup_count;
   directory.dentry.offered_entry = lookup.entry;
-  threads_[lookup.thread_id].offered_move = {directory.node_id, lookup.entry, lookup.time};
+  update_thread(lookup.thread_id, lookup.time).offered_move = {directory.node_id, lookup.entry,
+                                                               lookup.time};
   return record_selection(lookup, {.node_id = directory.node_id, .is_cacheable = false});
+}
+
+NodeSelector::Selection NodeSelector::select_private_directory(const Lookup& lookup) {
+  MountNode& node = *nodes_.add_node(lookup.attributes, /*is_temporary=*/true);
+  nodes_.detach_node(node);
+  node.lookup_count = 1;
+  update_thread(lookup.thread_id, lookup.time).private_node_id = node.node_id;
+  return {.node_id = node.node_id, .is_cacheable = false};
+}
+
+void NodeSelector::record_found_entry(pid_t thread_id, EntryKey entry, fuse_ino_t node_id,
+                                      TimePoint now) {
+  std::array<EntryResult, 2>& results = update_thread(thread_id, now).results;
+  if (results[0].entry != entry) results[1] = results[0];
+  results[0] = {entry, node_id};
+}
+
+void NodeSelector::record_absent_entry(pid_t thread_id, EntryKey entry, TimePoint now) {
+  record_found_entry(thread_id, entry, 0, now);
+  std::optional<RepeatedRemoval>& removal = threads_.at(thread_id).repeated_removal;
+  if (removal && removal->entry == entry) removal.reset();
+}
+
+// The kernel always looks up a rename's target. For another entry it may have used the cached reply
+// to any thread, and a lookup by another thread may have followed.
+std::vector<std::shared_ptr<MountNode>> NodeSelector::list_checked_nodes(
+    pid_t thread_id, EntryKey entry, bool is_rename_target) const {
+  std::vector<std::shared_ptr<MountNode>> nodes;
+  if (const EntryResult* result = find_result(thread_id, entry)) {
+    if (auto node = nodes_.find_node_by_id(result->node_id)) nodes.push_back(std::move(node));
+    if (is_rename_target || has_private_node(thread_id, entry)) return nodes;
+  }
+  std::shared_ptr<MountNode> latest = nodes_.find_node_at_entry(entry);
+  if (latest && (nodes.empty() || nodes[0] != latest)) nodes.push_back(std::move(latest));
+  return nodes;
+}
+
+bool NodeSelector::has_private_node(pid_t thread_id, EntryKey entry) const {
+  const EntryResult* result = find_result(thread_id, entry);
+  if (result == nullptr || !nodes_.find_node_by_id(result->node_id)) return false;
+  return result->node_id == threads_.at(thread_id).private_node_id ||
+         nodes_.find_alias_entry(result->node_id);
+}
+
+void NodeSelector::record_repeated_removal(pid_t thread_id, std::optional<RepeatedRemoval> removal,
+                                           TimePoint now) {
+  update_thread(thread_id, now).repeated_removal = removal;
+}
+
+std::optional<SystemCall> NodeSelector::find_repeated_removal(const Lookup& lookup) const {
+  const auto thread = threads_.find(lookup.thread_id);
+  if (thread == threads_.end()) return std::nullopt;
+  const std::optional<RepeatedRemoval>& removal = thread->second.repeated_removal;
+  return removal && removal->entry == lookup.entry ? std::optional(removal->call) : std::nullopt;
+}
+
+const NodeSelector::EntryResult* NodeSelector::find_result(pid_t thread_id, EntryKey entry) const {
+  const auto thread = threads_.find(thread_id);
+  if (thread == threads_.end()) return nullptr;
+  const auto result = std::ranges::find(thread->second.results, entry, &EntryResult::entry);
+  return result == thread->second.results.end() ? nullptr : &*result;
 }
 
 bool NodeSelector::record_use(pid_t thread_id, fuse_ino_t node_id) {
@@ -142,18 +209,23 @@ bool NodeSelector::may_be_retrying(const Lookup& lookup) const {
 }
 
 NodeSelector::Selection NodeSelector::record_selection(const Lookup& lookup, Selection selection) {
-  ThreadState& thread = threads_[lookup.thread_id];
+  ThreadState& thread = update_thread(lookup.thread_id, lookup.time);
   const bool is_cached = caches_files_ || lookup.attributes.lease_expiry > lookup.time;
   thread.lookups = {LookupRecord{selection.node_id, lookup.entry, lookup.time, is_cached},
                     thread.lookups[0]};
   thread.has_reported_other_name = false;
-  if (threads_.size() > kMaxIdleThreadCount && lookup.time >= next_sweep_time_) {
-    next_sweep_time_ = lookup.time + kRetryPeriod;
-    absl::erase_if(threads_, [&](const auto& entry) {
-      return entry.second.lookups[0].time + kRetryPeriod < lookup.time;
-    });
-  }
   return selection;
+}
+
+NodeSelector::ThreadState& NodeSelector::update_thread(pid_t thread_id, TimePoint now) {
+  if (threads_.size() > kMaxIdleThreadCount && now >= next_sweep_time_) {
+    next_sweep_time_ = now + kRetryPeriod;
+    absl::erase_if(
+        threads_, [&](const auto& entry) { return entry.second.update_time + kRetryPeriod < now; });
+  }
+  ThreadState& thread = threads_[thread_id];
+  thread.update_time = now;
+  return thread;
 }
 
 }  // namespace quorumfs

@@ -8,6 +8,7 @@
 #include "fuse/caller/rename_paths.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/nodes/checked_removal.h"
 #include "fuse/nodes/link_removal.h"
 #include "fuse/snapshots/snapshot_requests.h"
 
@@ -32,12 +33,24 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
       directory && directory->handle == attributes.handle) {
     co_return selector.offer_move(lookup, *directory);
   }
+  const std::optional<SystemCall> removal_call =
+      attributes.is_directory() ? selector.find_repeated_removal(lookup) : std::nullopt;
+  // The kernel repeats a call only once, so this one must not depend on its lookup.
+  if (removal_call &&
+      removal_call == co_await context.caller_inspector.read_system_call(lookup.thread_id)) {
+    co_return selector.select_private_directory(lookup);
+  }
   if (!selector.may_have_other_name(lookup)) {
     co_return selector.select_node(lookup);
   }
 
   const SystemCall call = co_await context.caller_inspector.read_system_call(lookup.thread_id);
   if (!call.is_inspectable) co_return make_inspection_error(lookup.thread_id);
+  // The kernel does not repeat a creation if it cannot move the dentry of its last component.
+  if (selector.needs_move(lookup) &&
+      co_await read_created_name(context.caller_inspector, call) == name) {
+    co_return selector.select_private_directory(lookup);
+  }
   const std::optional<uint64_t> rename_flags = find_rename_flags(call);
   if (rename_flags && attributes.is_directory()) {
     // A second kernel inode would not share the directory's locks, watches and working directories.
@@ -113,9 +126,11 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     co_return send_entry(request, {});
   }
   Result<PublishedEntry> fetched = co_await fetch_entry(context, parent, name);
-  if (name == kSnapshotDirectoryName &&
-      (fetched ? !fetched->attributes : fetched.error().code == ErrorCode::kNotFound)) {
-    co_return co_await reply_with_snapshot_directory(request, parent);
+  if (fetched ? !fetched->attributes : fetched.error().code == ErrorCode::kNotFound) {
+    context.node_selector.record_absent_entry(request.get_caller().pid, {parent, name},
+                                              context.get_time());
+    if (name == kSnapshotDirectoryName)
+      co_return co_await reply_with_snapshot_directory(request, parent);
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
   for (int attempt = 0;
@@ -144,6 +159,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     QFS_CO_RETURN_IF_ERROR(co_await restore_link_count(request, node, {parent, name}));
     co_await wait_for_link_removal(context, node);
   }
+  if (node) context.mount_table_monitor.record_new_entry(*node, {parent, name});
   QFS_CO_ASSIGN_OR_RETURN(NodeSelector::Selection selection,
                           co_await select_node(request, {parent, name}, name, attributes));
   // The truncation of a repeated open can then tell that the file existed during its call.
@@ -157,6 +173,8 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   }
   const fuse_entry_param entry =
       make_entry_parameters(context, selection, attributes, request_time);
+  context.node_selector.record_found_entry(request.get_caller().pid, {parent, name}, entry.ino,
+                                           context.get_time());
   node = context.nodes.get_node(entry.ino);
   node->dentry.recent_lookup.reset();
   remember_lookup(*node, call, context.get_time());
@@ -230,6 +248,7 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
   // The caller holds the inode's lock, so the kernel has counted the last removal.
   node->dentry.link_removal.reset();
+  context.mount_table_monitor.record_new_entry(*node, {parent, name});
   const fuse_entry_param entry =
       make_created_entry(request, {parent, name}, attributes, request_time);
   node->kernel_attributes.confirm_link_count(attributes.link_count);
@@ -251,16 +270,14 @@ KernelRequest::Handler handle_unlink(KernelRequest& request, fuse_ino_t parent, 
   }
   const InodeId kept_inode_id = keeps_file ? node->handle.inode_id : 0;
   if (keeps_file) node->may_be_temporary = true;
-  co_return co_await remove_link(
-      request, parent, name,
-      context.client.remove_file(context.nodes.get_inode_id(parent), name, /*expected_inode_id=*/0,
-                                 kept_inode_id));
+  Task<Result<FileAttributes>> removal =
+      remove_checked_entry(request, {parent, name}, /*is_directory=*/false, kept_inode_id);
+  co_return co_await remove_link(request, parent, name, std::move(removal));
 }
 
 KernelRequest::Handler handle_rmdir(KernelRequest& request, fuse_ino_t parent, std::string name) {
-  MountContext& context = request.get_context();
-  QFS_CO_RETURN_IF_ERROR(co_await context.client.remove_directory(
-      context.nodes.get_inode_id(parent), std::move(name)));
+  const KernelEntry entry{parent, std::move(name)};
+  QFS_CO_RETURN_IF_ERROR(co_await remove_checked_entry(request, entry, /*is_directory=*/true));
   co_return request.reply_success();
 }
 
@@ -272,12 +289,11 @@ KernelRequest::Handler handle_rename(KernelRequest& request, fuse_ino_t old_pare
   }
   MountContext& context = request.get_context();
   context.node_selector.record_rename_source(request.get_caller().pid, {old_parent, old_name});
-  QFS_CO_RETURN_IF_ERROR(co_await remove_link(
-      request, new_parent, new_name,
-      context.client.rename_entry(context.nodes.get_inode_id(old_parent), old_name,
-                                  context.nodes.get_inode_id(new_parent), new_name,
-                                  flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace),
-      old_parent));
+  Task<Result<FileAttributes>> rename =
+      rename_checked_entry(request, {old_parent, old_name}, {new_parent, new_name},
+                           flags != 0 ? RenameMode::kNoReplace : RenameMode::kReplace);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await remove_link(request, new_parent, new_name, std::move(rename), old_parent));
   context.node_selector.record_rename({old_parent, old_name}, {new_parent, new_name},
                                       context.get_time());
   co_return Result<void>{};

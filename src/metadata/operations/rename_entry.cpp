@@ -21,7 +21,11 @@ MutationTargets list_rename_targets(const proto::MutationRequest& request) {
   const proto::RenameEntry& rename = request.rename_entry();
   const EntryName source{rename.source_directory_id(), rename.source_name()};
   const EntryName target{rename.target_directory_id(), rename.target_name()};
-  return {.created_entry = target, .unlinked_entries = {source, target}};
+  MutationTargets targets{.created_entry = target, .unlinked_entries = {source, target}};
+  if (rename.expected_source_id() != 0 || rename.expected_target_id() != 0) {
+    targets.required_feature = &kCorrectionsFeature;
+  }
+  return targets;
 }
 
 bool is_directory_move(const proto::RenameEntry& rename, const proto::DirectoryEntry& source) {
@@ -33,6 +37,13 @@ bool is_directory_move(const proto::RenameEntry& rename, const proto::DirectoryE
 NextStep plan_rename_of_locked_entries(const proto::RenameEntry& rename, const Step& source,
                                        const Step& target) {
   const InodeId moved_id = source.old_entry().inode_id();
+  if (rename.expected_source_id() != 0 && rename.expected_source_id() != moved_id) {
+    return make_entry_error(ErrorCode::kNotFound, source, "refers to another inode");
+  }
+  if (rename.expected_target_id() != 0 &&
+      rename.expected_target_id() != target.old_entry().inode_id()) {
+    return make_entry_error(ErrorCode::kAlreadyExists, target, "is not the expected inode");
+  }
   if (rename.must_not_replace()) QFS_RETURN_IF_ERROR(check_entry_absent(target));
   if (target.old_entry().inode_id() == moved_id) return make_inode_step(Step::OPEN_INODE, moved_id);
   if (target.has_old_entry()) {

@@ -55,3 +55,19 @@ def test_bind_mounted_file_keeps_its_contents_until_it_is_unmounted(shared_direc
             time.sleep(1)
             assert [run_script(f"cat {tmp_path / name}") for name in bound_names] == ["old"] * 3
         wait_until(lambda: is_file_reclaimed(bound))
+
+
+def test_bind_mounted_file_with_another_name_keeps_its_contents(shared_directories, tmp_path):
+    local, remote = shared_directories
+    for name in ("bound", "unbound"):
+        (local / name).write_text("old")
+    os.link(remote / "bound", remote / "link")
+    (tmp_path / "target").touch()
+    script = f"mount --bind {local / 'bound'} {tmp_path / 'target'}; test -e {local / 'link'}"
+    with open_descriptor(local / "unbound", os.O_PATH) as unbound, \
+            run_container(local.parent, script) as run_script:
+        for name in ("bound", "link", "unbound"):
+            (remote / name).unlink()
+        wait_until(lambda: is_file_reclaimed(unbound))
+        time.sleep(1)
+        assert run_script(f"cat {tmp_path / 'target'}") == "old"
