@@ -84,9 +84,11 @@ Task<Result<std::vector<ReachableReplica>>> list_fenced_replicas(AdminContext& c
 
 // Errors: kConflict if the group changed meanwhile.
 Task<Result<void>> start_new_lineage(AdminContext& cluster, const RecoverySurvey& survey,
-                                     bool discards_unresponsive_members) {
+                                     bool discards_unresponsive_members,
+                                     bool has_lost_changes = false) {
   const PartitionId partition_id = survey.group.group_id();
-  if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas); !lost) {
+  if (const Result<void> lost = check_majority_is_lost(survey.group, survey.replicas);
+      !lost && !has_lost_changes) {
     // An earlier command may have been interrupted after this step.
     const proto::ReplicaStatus& newest = survey.replicas.front().status;
     if (is_awaiting_voters(partition_id, newest.lineage(), newest.membership())) co_return {};
@@ -195,7 +197,7 @@ Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
 }
 
 Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partition_id,
-                                     bool discards_unresponsive_members) {
+                                     bool discards_unresponsive_members, bool has_lost_changes) {
   // Without the controller, the map has lost members as up.
   if (const auto answer = co_await query_partition(cluster.group_client, kControllerGroupId,
                                                    kGetDeletionConstraints);
@@ -207,7 +209,8 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
   scope.spawn(postpone_procedure_takeover(cluster));
   for (int attempt = 1;; ++attempt) {
     const RecoverySurvey survey = co_await survey_partition(cluster, partition_id);
-    auto result = co_await start_new_lineage(cluster, survey, discards_unresponsive_members);
+    auto result = co_await start_new_lineage(cluster, survey, discards_unresponsive_members,
+                                             has_lost_changes);
     if (has_error(result, ErrorCode::kConflict) && attempt < kMaxRecoveryAttemptCount) {
       cluster.report_progress("Starting again: {}", result.error().message);
       continue;

@@ -14,9 +14,11 @@ Task<Result<std::string>> describe_partition_recovery(AdminContext& cluster,
 // Continues the partition from its most complete reachable replica. Mutations that only the lost
 // replicas had are lost. Needs the controller. It can be repeated after any failure.
 // Errors: kNotPermitted if a member may be running but does not answer, unless
-// `discards_unresponsive_members`.
+// `discards_unresponsive_members`; kBusy if it can have a leader, unless `has_lost_changes`. Such a
+// partition would otherwise allocate the inode and segment ids of those changes again.
 Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partition_id,
-                                     bool discards_unresponsive_members);
+                                     bool discards_unresponsive_members,
+                                     bool has_lost_changes = false);
 
 // Call it before recover_controller().
 // Errors: kNotPermitted if a member may be running but does not answer.

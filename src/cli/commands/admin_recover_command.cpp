@@ -19,6 +19,10 @@ class AdminRecoverCommand final : public ClusterCommand {
     app.add_flag("--skip-repair", skips_repair_,
                  "For a partition: allow removals without correcting names and link counts. "
                  "Removing one name can then delete a file that has another");
+    app.add_flag("--lost-changes", has_lost_changes_,
+                 "For a partition that has a leader but has lost committed changes: retire their "
+                 "ids, and correct the names and link counts")
+        ->needs("--yes");
     app.add_option("--new-node", new_node_address_,
                    "For the controller: host:port of a metadata node that has not joined yet");
   }
@@ -33,6 +37,10 @@ class AdminRecoverCommand final : public ClusterCommand {
       co_return make_error(ErrorCode::kInvalidArgument,
                            R"(expected "controller" or a partition below {}, actual "{}")",
                            partition_count, group_text_);
+    }
+    if (has_lost_changes_ && group_id == kControllerGroupId) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "--lost-changes applies only to a partition");
     }
     if (!is_confirmed_) {
       QFS_CO_ASSIGN_OR_RETURN(const std::string effect,
@@ -51,8 +59,8 @@ class AdminRecoverCommand final : public ClusterCommand {
         print_credentials(*cluster.view.get_map(), /*is_json=*/false);
       }
     } else {
-      const Result<void> recovered =
-          co_await recover_partition(cluster, group_id, discards_unresponsive_members_);
+      const Result<void> recovered = co_await recover_partition(
+          cluster, group_id, discards_unresponsive_members_, has_lost_changes_);
       // An earlier command may have recovered the partition without correcting the link counts.
       if (has_error(recovered, ErrorCode::kBusy) &&
           cluster.view.find_group(group_id)->lineage() != 0) {
@@ -92,6 +100,7 @@ class AdminRecoverCommand final : public ClusterCommand {
   std::string new_node_address_;
   bool is_confirmed_ = false;
   bool skips_repair_ = false;
+  bool has_lost_changes_ = false;
   bool discards_unresponsive_members_ = false;
 };
 
