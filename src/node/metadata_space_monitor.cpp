@@ -1,6 +1,7 @@
 #include "node/metadata_space_monitor.h"
 
 #include "common/log.h"
+#include "common/metrics.h"
 
 namespace quorumfs {
 namespace {
@@ -27,8 +28,9 @@ uint64_t measure_store_bytes(Disk& disk) {
 
 enum class SpaceLevel { kSufficient, kLow, kTooLowForCompaction };
 
-SpaceLevel measure_space(Disk& disk, uint64_t journal_bytes) {
+SpaceLevel measure_space(Disk& disk, uint64_t journal_bytes, prometheus::Gauge& available_bytes) {
   const Result<DiskUsage> usage = disk.get_usage();
+  if (usage) available_bytes.Set(static_cast<double>(usage->available_bytes));
   if (!usage || usage->available_bytes >= journal_bytes + 2 * kMaxCompactionBytes) {
     return SpaceLevel::kSufficient;
   }
@@ -52,8 +54,11 @@ MetadataSpaceMonitor::MetadataSpaceMonitor(Runtime& runtime, Disk& disk, GroupHo
 Task<void> MetadataSpaceMonitor::measure_periodically(Runtime& runtime, Disk& disk, GroupHost& host,
                                                       uint64_t journal_bytes) {
   TimePoint next_compaction_time;
+  prometheus::Gauge& available_bytes = runtime.get_metrics().get_gauge(
+      "raft_available_bytes", "Free space on the disk of the replicas");
   while (true) {
-    const SpaceLevel level = co_await disk.run([&] { return measure_space(disk, journal_bytes); });
+    const SpaceLevel level =
+        co_await disk.run([&] { return measure_space(disk, journal_bytes, available_bytes); });
     const bool is_low = level != SpaceLevel::kSufficient;
     if (is_low && !is_space_low_) QFS_LOG_WARNING("the disk of the replicas is nearly full");
     is_space_low_ = is_low;

@@ -191,13 +191,16 @@ Result<void> BackupReader::read_record(google::protobuf::MessageLite& record) {
   return make_error(ErrorCode::kCorruption, "{} fails its checksum at offset {}", path_, offset);
 }
 
-Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete) {
+Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete,
+                                               std::vector<uint64_t>* byte_counts) {
   QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
   BackupCompleteness completeness;
+  if (byte_counts != nullptr) byte_counts->assign(reader.get_header().partition_count(), 0);
   while (true) {
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, reader.read_page());
     if (!page) break;
     completeness.add_page(*page);
+    if (byte_counts != nullptr) (*byte_counts)[page->partition_id()] += page->ByteSizeLong();
   }
   if (!allows_incomplete) QFS_RETURN_IF_ERROR(completeness.check_complete());
   return reader.get_header();

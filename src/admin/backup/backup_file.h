@@ -83,7 +83,9 @@ class BackupReader {
 };
 
 // Reads the whole file, and returns its header if it is intact. Unless `allows_incomplete`, it must
-// also pass BackupCompleteness::check_complete().
-Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete);
+// also pass BackupCompleteness::check_complete(). `byte_counts`, if present, receives the size of
+// each partition's records.
+Result<proto::BackupHeader> verify_backup_file(const std::string& path, bool allows_incomplete,
+                                               std::vector<uint64_t>* byte_counts = nullptr);
 
 }  // namespace quorumfs
