@@ -40,6 +40,8 @@ class File(io.RawIOBase):
         self.name = name
         self.mode = mode
         self._cursor = _native.FileCursor(handle, mode)
+        # Of the changes that leave the position. Each invalidates an iterator's block.
+        self._change_count = 0
 
     def __repr__(self) -> str:
         return f"<quorumfs.File name={self.name!r} mode={self.mode!r}>"
@@ -66,10 +68,13 @@ class File(io.RawIOBase):
     def pwrite(self, data: ReadableBuffer, offset: int) -> None:
         """Writes up to MAX_TRANSFER_BYTES atomically at `offset`, in every mode."""
         self._cursor.get_writable_file().write(_check_not_negative("offset", offset), data)
+        self._change_count += 1
 
     def append(self, data: ReadableBuffer) -> int:
         """Appends up to MAX_TRANSFER_BYTES atomically, and returns the offset of `data`."""
-        return self._cursor.get_writable_file().append(data)
+        offset = self._cursor.get_writable_file().append(data)
+        self._change_count += 1
+        return offset
 
     def stat(self) -> FileStatus:
         return self._cursor.get_file().get_status()
@@ -97,18 +102,20 @@ class File(io.RawIOBase):
         return next(self._iterate_lines(_LINE_BLOCK_BYTES, max_length), b"")
 
     def __iter__(self) -> Iterator[bytes]:
+        """Reads blocks of 1 MiB, each of which has the writes that precede its first line."""
         return self._iterate_lines(_ITERATION_BLOCK_BYTES)
 
     def truncate(self, size: int | None = None, /) -> int:
         size = self._cursor.get_position() if size is None else _check_not_negative("size", size)
         self._cursor.get_writable_file().truncate(size)
+        self._change_count += 1
         return size
 
     def _iterate_lines(self, block_bytes: int, max_length: int | None = None) -> Iterator[bytes]:
         while True:
-            position = self._cursor.get_position()
+            position, change_count = self._cursor.get_position(), self._change_count
             block = self.pread(block_bytes, position)
-            if len(block) == block_bytes:
+            if len(block) == block_bytes and (max_length is None or max_length > block_bytes):
                 block = block[:block.rfind(b"\n") + 1]
                 if not block and block_bytes == MAX_TRANSFER_BYTES:
                     raise OSError(errno.E2BIG, f"a line exceeds {MAX_TRANSFER_BYTES} bytes")
@@ -119,7 +126,8 @@ class File(io.RawIOBase):
                 return
             for line in io.BytesIO(block):
                 line = line[:max_length]
-                if not self._cursor.advance_position(position, len(line)):
+                if (change_count != self._change_count
+                        or not self._cursor.advance_position(position, len(line))):
                     break
                 position += len(line)
                 yield line
