@@ -16,6 +16,8 @@ install(FILES plocate-updatedb.conf DESTINATION /lib/systemd/system/plocate-upda
         RENAME quorumfs.conf)
 install(FILES alerts.yml DESTINATION share/quorumfs)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/quorumfs)
+install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/quorumfs)
+install(SCRIPT rewrite_manual_links.cmake)
 
 install(TARGETS quorumfs_shared EXPORT quorumfs LIBRARY DESTINATION ${library_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/quorumfs DESTINATION include)

@@ -74,6 +74,13 @@ def test_backup_unit_deletes_expired_backups_only_after_a_success(
 
 
 @pytest.mark.timeout(900)
+def test_links_of_the_packaged_manual_lead_to_packaged_files(package_root):
+    links = [(page, target) for page in (package_root / "usr/share/doc/quorumfs").rglob("*.md")
+             for target in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())]
+    assert links and [link for link in links if not (link[0].parent / link[1]).exists()] == []
+
+
+@pytest.mark.timeout(900)
 def test_package_serves_cpp_python_and_the_mount_helper(shared_cluster, package_root, tmp_path):
     prefix = package_root / "usr"
     environment = os.environ | {
