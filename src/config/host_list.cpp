@@ -1,14 +1,24 @@
 #include "config/host_list.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 namespace quorumfs {
 namespace {
+
+// Each of these shows that the label was quoted, or has absorbed the next field.
+bool is_plain_label(const std::string& label) {
+  constexpr std::array kUnicodeSpaces{"\u00a0", "\u2007", "\u2009", "\u200b", "\u202f", "\u3000"};
+  return label.find_first_of("=,\"'") == std::string::npos &&
+         std::ranges::none_of(kUnicodeSpaces,
+                              [&](const char* space) { return absl::StrContains(label, space); });
+}
 
 Result<void> parse_field(const std::string& field, HostEntry& host) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(field, absl::MaxSplits('=', 1));
@@ -17,9 +27,11 @@ Result<void> parse_field(const std::string& field, HostEntry& host) {
   if (key == "name") {
     host.name = value;
     // It names a directory of the output.
-    is_valid = is_valid && value.find('/') == std::string::npos && !value.starts_with('.');
+    is_valid = is_valid && is_plain_label(value) && value.find('/') == std::string::npos &&
+               !value.starts_with('.');
   } else if (key == "rack") {
     host.rack = value;
+    is_valid = is_valid && is_plain_label(value);
   } else if (key == "roles") {
     host.roles = absl::StrSplit(value, ',');
     is_valid = std::ranges::all_of(host.roles, [](const std::string& role) {
@@ -46,7 +58,13 @@ Result<HostEntry> parse_fields(const std::vector<std::string>& fields, uint16_t 
       host.address,
       parse_address(has_port ? address : fmt::format("{}:{}", address, default_port)));
   host.name = has_port ? fmt::format("{}-{}", host.address.host, host.address.port) : address;
-  for (size_t i = 1; i < fields.size(); ++i) QFS_RETURN_IF_ERROR(parse_field(fields[i], host));
+  std::set<std::string> keys;
+  for (size_t i = 1; i < fields.size(); ++i) {
+    QFS_RETURN_IF_ERROR(parse_field(fields[i], host));
+    const std::string key = fields[i].substr(0, fields[i].find('='));
+    if (!keys.insert(key).second)
+      return make_error(ErrorCode::kInvalidArgument, "the field {} is repeated", key);
+  }
   return host;
 }
 

@@ -112,3 +112,11 @@ def run_container(mount_point, setup_script):
             yield run_script
         finally:
             shell.kill()
+
+
+def write_at_offset(path, offset, data):
+    """Keeps the mtime, so that only the extents show the change."""
+    status = path.stat()
+    with open(path, "r+b") as file:
+        os.pwrite(file.fileno(), data, offset)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

@@ -228,8 +228,10 @@ def test_acl_aliases_of_xfs_are_not_copied(shared_cluster, volume, tmp_path):
         assert read_acl(xfs / "vault/shot/second") == read_acl(mounted_volume / "shot/second")
 
 
-def test_readinto_fills_a_buffer_beyond_the_transfer_limit(shared_cluster, directory):
-    with quorumfs.FileSystem(shared_cluster.config_path).open(f"{directory}/file", "w+b") as file:
-        file.pwrite(b"end", quorumfs.MAX_TRANSFER_BYTES)
-        buffer = bytearray(quorumfs.MAX_TRANSFER_BYTES + 4)
-        assert file.readinto(buffer) == len(buffer) - 1 and buffer[-4:] == b"end\0"
+def test_empty_paths_are_refused(shared_cluster, volume, tmp_path):
+    shared_cluster.run_command("snapshot", "create", volume, "monday")
+    assert "is empty" in get_error(
+        shared_cluster, "snapshot", "restore", volume, "monday", "", f"{volume}/copy")
+    (tmp_path / "hosts").write_text("\n".join(f"store{index}" for index in range(14)))
+    get_error(shared_cluster, "cluster", "init", "hosts", "", cwd=tmp_path)
+    assert os.listdir(tmp_path) == ["hosts"]

@@ -77,6 +77,7 @@ class ClusterInitCommand final : public Command {
   }
 
   Result<void> run() override {
+    if (output_directory_.empty()) return make_error(ErrorCode::kInvalidArgument, "DIR is empty");
     QFS_RETURN_IF_ERROR(load_earlier_options());
     QFS_ASSIGN_OR_RETURN(const std::string text, read_text_file(hosts_path_));
     QFS_ASSIGN_OR_RETURN(const std::vector<HostEntry> hosts,

@@ -14,9 +14,8 @@ namespace {
 // Its source may be on a mount of the same cluster.
 class UploadDestination final : public ClusterDestination {
  public:
-  explicit UploadDestination(Client& client)
-      : ClusterDestination(client, {.default_inode = make_owned_inode(ACCESSPERMS)}),
-        client_(client) {}
+  UploadDestination(Client& client, ClusterDestinationOptions options)
+      : ClusterDestination(client, std::move(options)), client_(client) {}
 
   // As with cp, a replaced file passes on its permissions, unless the source's are preserved.
   Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,
@@ -74,14 +73,21 @@ class PutCommand final : public FileCommand {
       co_return make_error(ErrorCode::kIsDirectory, "{} is a directory; use -r", source_path_);
     }
     LocalSource source(loop);
-    UploadDestination destination(client);
+    const RollbackDetector rollbacks(client);
+    // A single file depends on one partition, and must not replace another after a rollback.
+    std::optional<InodeId> file_id;
+    ClusterDestinationOptions options{.default_inode = make_owned_inode(ACCESSPERMS)};
+    if (!root.attributes.is_directory())
+      options.check_written_file = [&](InodeId inode_id) {
+        return rollbacks.check_no_rollback(file_id = inode_id);
+      };
+    UploadDestination destination(client, std::move(options));
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
     TreeCopy copy(source, destination, operation,
                   options_.is_recursive && root.attributes.link_count > 0,
                   std::bind_front(check_uploaded_symlink, std::ref(client)));
-    const RollbackDetector rollbacks(client);
     QFS_CO_RETURN_IF_ERROR(operation.finish(co_await copy_root(client, copy, root)));
-    co_return co_await rollbacks.check_no_rollback();
+    co_return co_await rollbacks.check_no_rollback(file_id);
   }
 
   // As cp does, it follows the symlinks at the destination of a file, and refuses a dangling one.

@@ -137,6 +137,7 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
 
   Task<Result<void>> verify_lock() override { co_return {}; }
   Task<Result<void>> check_no_rollback() override { co_return {}; }
+  Task<Result<bool>> may_have_lost_changes(std::string) override { co_return false; }
 
   Task<void> unlock_target() override { co_return lock_file_.reset(); }
 

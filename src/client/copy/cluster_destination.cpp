@@ -184,6 +184,8 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
       QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
       QFS_CO_RETURN_IF_ERROR(co_await client_.set_attributes(handle, {.size = size}));
     }
+    if (options_.check_written_file)
+      QFS_CO_RETURN_IF_ERROR(co_await options_.check_written_file(handle.inode_id));
     co_return co_await apply_metadata(handle, metadata);
   };
   Result<InodeId> result = co_await replace_entry(entry, create, initialize);

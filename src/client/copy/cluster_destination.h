@@ -28,6 +28,8 @@ struct ClusterDestinationOptions {
   bool removes_other_attributes = false;
   // If present, its error prevents the next change.
   std::function<Task<Result<void>>()> authorize_change;
+  // If present, it gets each file whose contents are written. Its error discards that copy.
+  std::function<Task<Result<void>>(InodeId)> check_written_file;
 };
 
 // An existing entry is replaced by rename, so that a failure leaves it intact. A failure also

@@ -64,6 +64,14 @@ class Mirror {
     }
     // A refused run must leave no held snapshot.
     QFS_CO_RETURN_IF_ERROR(co_await find_recorded_snapshot(state_.old_snapshot_name()));
+    if (!state_.old_snapshot_name().empty()) {
+      QFS_CO_ASSIGN_OR_RETURN(const bool is_stale,
+                              co_await target_.may_have_lost_changes(state_.old_snapshot_name()));
+      if (is_stale) {
+        options_.report_phase("The target has lost changes. Every file is copied again.");
+        record_stale_inodes({get_volume_root_id(options_.volume_id)});
+      }
+    }
     state_.set_new_snapshot_name(make_snapshot_name());
     QFS_CO_RETURN_IF_ERROR(co_await store_phase(State::TAKING_SNAPSHOT));
     QFS_CO_RETURN_IF_ERROR(co_await finish_run());

@@ -53,6 +53,8 @@ class MirrorTarget {
   virtual Task<Result<void>> verify_lock() = 0;
   // Fails if a restore or recovery of the target may have undone a change by this object.
   virtual Task<Result<void>> check_no_rollback() = 0;
+  // Returns whether a recovery may have undone a part of the run that took the snapshot `name`.
+  virtual Task<Result<bool>> may_have_lost_changes(std::string name) = 0;
   virtual Task<Result<std::string>> read_state_file() = 0;
 
   virtual Task<Result<TargetStatus>> get_status(std::string path) = 0;

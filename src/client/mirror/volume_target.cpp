@@ -5,8 +5,10 @@
 #include "client/copy/cluster_destination.h"
 #include "client/lock_manager.h"
 #include "client/path_resolution.h"
+#include "client/snapshots/snapshot_reader.h"
 #include "client/snapshots/snapshots.h"
 #include "client/tree/rollback_detector.h"
+#include "cluster/partition_counts.h"
 
 namespace quorumfs {
 namespace {
@@ -203,6 +205,24 @@ class VolumeTarget final : public MirrorTarget {
   }
 
   Task<Result<void>> check_no_rollback() override { return rollbacks_.check_no_rollback(); }
+
+  // A partition that has the snapshot has all earlier changes. The catalog notices a loss later.
+  Task<Result<bool>> may_have_lost_changes(std::string name) override {
+    const std::shared_ptr<const proto::ClusterMap> map = client_.get_cluster_view().get_map();
+    if (map->rollback_epoch() == 0) co_return false;
+    const Result<SnapshotId> snapshot_id = co_await find_intact_snapshot(client_, volume_id_, name);
+    if (has_error(snapshot_id, ErrorCode::kNotFound) ||
+        has_error(snapshot_id, ErrorCode::kCorruption))
+      co_return true;
+    QFS_CO_RETURN_IF_ERROR(snapshot_id);
+    for (PartitionId id = 0; id < get_allocatable_partition_count(*map); ++id) {
+      const SnapshotInode probe{{volume_id_, *snapshot_id}, make_inode_id(id, 1)};
+      const auto inode = co_await SnapshotReader(client_).get_attributes(probe);
+      if (has_error(inode, ErrorCode::kFileGone)) co_return true;
+      if (!has_error(inode, ErrorCode::kNotFound)) QFS_CO_RETURN_IF_ERROR(inode);
+    }
+    co_return false;
+  }
 
  private:
   bool is_foreign(const FileAttributes& inode) const {

@@ -17,7 +17,8 @@ Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapsho
                           co_await reader.resolve_path(snapshot, request.source_path));
   SourceEntry root{.path = request.source_path};
   QFS_CO_ASSIGN_OR_RETURN(root.attributes, co_await reader.get_attributes(inode));
-  if (entry.requires_directory && !root.attributes.is_directory()) {
+  if ((entry.requires_directory || request.source_path.ends_with('/')) &&
+      !root.attributes.is_directory()) {
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", request.source_path);
   }
 
@@ -36,6 +37,10 @@ Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapsho
 
 Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeId volume_id,
                                          std::string name, RestoreRequest request) {
+  if (request.source_path.empty()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         R"(the source path is empty; "." is the volume's root)");
+  }
   QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry,
                           co_await resolve_parent(client, request.destination_path));
   QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,

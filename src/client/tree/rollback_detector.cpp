@@ -12,7 +12,7 @@ constexpr size_t kAwaitedAnswerCount = 3;
 }  // namespace
 
 // The client's own map can be older than a rollback, for example if its process was paused.
-Task<Result<void>> RollbackDetector::check_no_rollback() const {
+Task<Result<void>> RollbackDetector::check_no_rollback(std::optional<InodeId> inode_id) const {
   const std::shared_ptr<const proto::ClusterMap> map = client_.get_cluster_view().get_map();
   std::map<GroupId, uint64_t> lineages;
   const auto add_lineages = [&](const proto::ClusterMap& source) {
@@ -48,6 +48,7 @@ Task<Result<void>> RollbackDetector::check_no_rollback() const {
   for (const proto::GroupRecord& group : initial_map_->groups()) {
     if (group.group_id() == kControllerGroupId || lineages[group.group_id()] <= group.lineage())
       continue;
+    if (inode_id && get_inode_partition(*inode_id) != group.group_id()) continue;
     co_return make_error(ErrorCode::kAborted,
                          "partition {} was restored or recovered meanwhile, which may have undone "
                          "a part of this operation",

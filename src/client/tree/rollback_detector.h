@@ -11,8 +11,9 @@ class RollbackDetector {
   explicit RollbackDetector(Client& client)
       : client_(client), initial_map_(client.get_cluster_view().get_map()) {}
 
-  // Errors: kAborted if a partition was restored or recovered since the construction.
-  Task<Result<void>> check_no_rollback() const;
+  // Errors: kAborted if any partition, or else that of `inode_id`, was restored or recovered since
+  // the construction.
+  Task<Result<void>> check_no_rollback(std::optional<InodeId> inode_id = std::nullopt) const;
 
  private:
   Client& client_;

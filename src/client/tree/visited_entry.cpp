@@ -1,19 +1,33 @@
 #include "client/tree/visited_entry.h"
 
 #include "client/path_resolution.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 
+// In sequence, the lookups of a deep path would outlast the leases that they obtain.
 Task<Result<bool>> has_moved_directory(Client& client, const VisitedEntry& innermost) {
+  constexpr size_t kLookupConcurrency = 64;
+  std::vector<const VisitedEntry*> directories;
   for (const VisitedEntry* visited = &innermost; visited != nullptr; visited = visited->parent) {
     if (!S_ISDIR(visited->entry.file_type) || visited->directory_id == 0) continue;
-    if (visited->parent != nullptr && visited->parent->is_published) continue;
-    const auto current = co_await client.look_up_entry(visited->directory_id, visited->entry.name);
-    if (has_error(current, ErrorCode::kNotFound)) co_return true;
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited->path, current));
-    if (current->handle.inode_id != visited->entry.inode_id) co_return true;
+    if (visited->parent == nullptr || !visited->parent->is_published)
+      directories.push_back(visited);
   }
-  co_return false;
+  const uint64_t start_index = client.start_path_resolution();
+  bool has_moved = false;
+  const Result<void> result = co_await run_until_error(
+      directories.size(), kLookupConcurrency, [&](size_t index) -> Task<Result<void>> {
+        const VisitedEntry& visited = *directories[index];
+        const auto current =
+            co_await client.look_up_entry(visited.directory_id, visited.entry.name, start_index);
+        if (!has_error(current, ErrorCode::kNotFound))
+          QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, current));
+        if (!current || current->handle.inode_id != visited.entry.inode_id) has_moved = true;
+        co_return {};
+      });
+  if (!has_moved) QFS_CO_RETURN_IF_ERROR(result);
+  co_return has_moved;
 }
 
 Task<Result<void>> ignore_error_if_removed(Client& client, const VisitedEntry& visited,

@@ -119,3 +119,17 @@ def test_copy_across_a_restore_fails(cluster, tmp_path):
             process.send_signal(signal.SIGCONT)
     assert process.returncode == 1 and "copy" not in cluster.run_command("ls").stdout.split()
     assert read_file(cluster, "/scene") == contents
+
+
+def test_put_across_a_restore_keeps_the_old_file(cluster, tmp_path):
+    client = quorumfs.FileSystem(cluster.config_path)
+    contents = write_file(cluster, "/scene", 10)
+    with subprocess.Popen([BINARY, "put", "--config", cluster.config_path, "-", "/scene"],
+                          stdin=subprocess.PIPE) as process:
+        wait_until(lambda: len(client.listdir("/")) == 2)
+        cluster.run_command("admin", "backup", tmp_path / "backup")
+        process.stdin.write(os.urandom(5 << 20))
+        process.stdin.flush()
+        wait_until(lambda: client.stat(client.listdir("/")[0]).size > 0)
+        cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+    assert process.returncode == 1 and read_file(cluster, "/scene") == contents

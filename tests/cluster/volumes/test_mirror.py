@@ -15,6 +15,7 @@ import pytest
 from disk_support import mount_ext4_image
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
+from mount_support import write_at_offset
 
 MIRROR_DIRECTORY = ".quorumfs-mirror"
 # Root then needs the permission bits, like any other owner.
@@ -65,14 +66,6 @@ def describe_paths(root, adds_owner_access=False):
             path.is_symlink() and os.readlink(path),
             stat.S_ISREG(status.st_mode) and hash(path.read_bytes()))
     return descriptions
-
-
-def write_at_offset(path, offset, data):
-    """Keeps the mtime, so that only the extents show the change."""
-    status = path.stat()
-    with open(path, "r+b") as file:
-        os.pwrite(file.fileno(), data, offset)
-    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def apply_random_changes(root, generator, change_count):

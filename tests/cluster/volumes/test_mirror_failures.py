@@ -14,8 +14,9 @@ from administration import start_cluster_with_metadata_nodes
 from disk_support import mount_tmpfs
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
+from mount_support import write_at_offset
 from test_mirror import (  # noqa: F401
-    check_mirror_run, delete_volume, start_mirror, target_volume, volume, write_at_offset)
+    check_mirror_run, delete_volume, start_mirror, target_volume, volume)
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 

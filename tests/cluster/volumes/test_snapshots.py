@@ -154,9 +154,9 @@ def test_commands_and_libraries_read_and_restore_snapshots(shared_cluster, volum
         for change_file, argument in [(file.write, b"x"), (file.append, b"x"), (file.truncate, 0)]:
             with pytest.raises(PermissionError):
                 change_file(argument)
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(PermissionError):
         client.open(f"{volume}/old/frames/1", "wb")
-    assert "not_found" in get_error(shared_cluster, "rm", f"{volume}/old/frames/1")
+    assert "read-only" in get_error(shared_cluster, "rm", f"{volume}/old/frames/1")
     assert (root / "shot/frames/1").read_bytes() == b"new"
 
     entries = shared_cluster.get_report("ls", f"{volume}/.snapshots/monday/shot/frames")
