@@ -1,0 +1,23 @@
+# `fsck` passed without checking a volume's snapshots
+
+Found by a model reviewing the design, and reproduced by another.
+
+## Symptom
+
+Directly after a recovery it reported `snapshot_count` 0, and 15 s later a dangling entry.
+
+## Cause
+
+Eight immediate attempts met a lost snapshot that was not yet listed as damaged. The function then returned success.
+
+## Fix
+
+It repeats the walk for up to 60 s, and then fails.
+
+## Tests
+
+`test_recovery_marks_the_snapshots_that_it_undoes`
+
+## Cost
+
+`fsck` can wait some seconds after a recovery.
