@@ -61,6 +61,7 @@ proto::MutationRequest make_create_request(InodeId directory_id, std::string nam
   create.set_uid(inode.uid);
   create.set_gid(inode.gid);
   create.set_device(inode.device_number);
+  create.set_clears_set_id_bits(inode.clears_set_id_bits);
   return request;
 }
 
@@ -252,6 +253,7 @@ Task<Result<FileAttributes>> Client::allocate_range(FileHandle handle, uint64_t 
   allocate.set_keeps_size(mode.keeps_size);
   allocate.set_clears_range(mode.clears_range);
   allocate.set_clears_set_id_bits(mode.clears_set_id_bits);
+  allocate.set_clears_set_group_id_bit(mode.clears_set_group_id_bit);
   return components_->mutate_inode(std::move(request));
 }
 

@@ -245,7 +245,8 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_generation(write.handle.generation);
   commit.set_is_append(write.offset >= kEndOfFileOffsetFlag);
   if (write.offset != kAppendOffset) commit.set_offset(write.offset);
-  commit.set_clears_set_id_bits(write.options.set_id_bits == SetIdBits::kClear);
+  commit.set_clears_set_id_bits(write.options.set_id_bits != SetIdBits::kKeep);
+  commit.set_clears_set_group_id_bit(write.options.set_id_bits == SetIdBits::kClearAsNonMember);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
   if (write.options.expected_extents != nullptr) {
     commit.set_is_conditional(true);

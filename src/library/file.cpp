@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "common/end_of_file_offset.h"
@@ -19,7 +21,10 @@ uint64_t write_data(detail::OpenFile& file, FileHandle handle, uint64_t offset,
   }
   // Late shards refer to the data after the write has returned, so it is copied.
   const Buffer buffer = Buffer::copy_from(data);
-  return file.run_change([&](Client& client) { return client.write_file(handle, offset, buffer); })
+  const WriteOptions options{.set_id_bits = geteuid() == 0 ? SetIdBits::kKeep : SetIdBits::kClear};
+  return file
+      .run_change(
+          [&](Client& client) { return client.write_file(handle, offset, buffer, options); })
       .offset;
 }
 
@@ -62,8 +67,9 @@ std::string File::read(uint64_t offset, size_t length) const {
 }
 
 void File::truncate(uint64_t size) const {
+  const AttributeChanges changes{.size = size, .clears_set_id_bits = geteuid() != 0};
   open_file_->run_change(
-      [&](Client& client) { return client.set_attributes({inode_, generation_}, {.size = size}); });
+      [&](Client& client) { return client.set_attributes({inode_, generation_}, changes); });
 }
 
 FileStatus File::get_status() const {

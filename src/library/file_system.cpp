@@ -125,6 +125,7 @@ Task<Result<FileAttributes>> open_or_create_file(Client& client, const EntryLoca
   }
   InodeTemplate inode = make_inode_template(permissions);
   inode.registers_writer = true;
+  inode.clears_set_id_bits = inode.uid != 0;
   co_return co_await client.create_file(entry.directory_id, entry.name, get_create_mode(if_exists),
                                         inode);
 }

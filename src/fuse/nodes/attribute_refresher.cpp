@@ -376,7 +376,7 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
     reply_with_flushed_file(request, access->node_id, opcode);
   } else if (opcode == FUSE_GETATTR) {
     const MountNode& node = *context_.nodes.get_node(context_.session.get_request_header().nodeid);
-    const struct stat status = to_stat(node.kernel_attributes.get_latest());
+    const struct stat status = to_stat(context_, node.kernel_attributes.get_latest());
     fuse_reply_attr(request, &status, node.handle.inode_id == 0 ? kDirectoryCacheSeconds : 0);
   } else if (name.starts_with(directory_name_prefix_)) {
     reply_with_directory(request, name == directory_name_prefix_
@@ -402,7 +402,7 @@ void AttributeRefresher::reply_with_directory(fuse_req_t request, FileHandle han
   MountNode& node = *context_.nodes.add_reference(attributes);
   node.kernel_attributes.record_attributes(attributes, loop_.get_time(), loop_.get_time());
   const fuse_entry_param entry{.ino = node.node_id,
-                               .attr = to_stat(attributes),
+                               .attr = to_stat(context_, attributes),
                                .attr_timeout = kDirectoryCacheSeconds,
                                .entry_timeout = kDirectoryCacheSeconds};
   fuse_reply_entry(request, &entry);
@@ -419,7 +419,7 @@ void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t 
   context_.session.discard_earlier_attribute_replies(node_id);
   fuse_entry_param entry{.ino = node_id,
                          .generation = node.handle.generation,
-                         .attr = to_stat(node.kernel_attributes.get_latest())};
+                         .attr = to_stat(context_, node.kernel_attributes.get_latest())};
   entry.attr.st_size = node.kernel_attributes.get_expected_size();
   if (opcode == FUSE_GETATTR) {
     fuse_reply_attr(request, &entry.attr, 0);
@@ -438,7 +438,7 @@ void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
   refresh.sent_size = attributes.size;
   node.kernel_attributes.add_possible_size(attributes.size);
   refresh.send_time = loop_.get_time();
-  refresh.sent_status = to_stat(attributes);
+  refresh.sent_status = to_stat(context_, attributes);
   ++node.lookup_count;
   const fuse_entry_param entry{
       .ino = node.node_id, .generation = node.handle.generation, .attr = refresh.sent_status};

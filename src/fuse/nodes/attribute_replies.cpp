@@ -80,10 +80,10 @@ void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
   context.session.write_next_reply_immediately();
 }
 
-struct stat to_stat(const FileAttributes& attributes) {
+struct stat to_stat(const MountContext& context, const FileAttributes& attributes) {
   struct stat status{};
   status.st_ino = attributes.handle.inode_id;
-  status.st_mode = attributes.mode;
+  status.st_mode = context.nfs_gateway.get_reported_mode(attributes);
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;
@@ -138,7 +138,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
   node.dentry.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,
           .generation = node.handle.generation,
-          .attr = to_stat(latest),
+          .attr = to_stat(context, latest),
           .attr_timeout = cache_seconds,
           .entry_timeout = cache_seconds};
 }
@@ -168,7 +168,7 @@ Result<void> send_entry(KernelRequest& request, const fuse_entry_param& entry) {
 Result<void> reply_with_attributes(KernelRequest& request, const MountNode& node,
                                    const FileAttributes& attributes) {
   MountContext& context = request.get_context();
-  const struct stat status = to_stat(attributes);
+  const struct stat status = to_stat(context, attributes);
   fuse_reply_attr(request.get_raw_request(), &status,
                   context.get_time() < node.stale_acl_expiry
                       ? 0

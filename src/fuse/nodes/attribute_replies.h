@@ -7,7 +7,7 @@
 
 namespace quorumfs {
 
-struct stat to_stat(const FileAttributes& attributes);
+struct stat to_stat(const MountContext& context, const FileAttributes& attributes);
 
 // Records `attributes`, which were requested at `request_time` or later. Returns those to pass to
 // the kernel, which are newer if the result of a later request has overtaken them. Their size

@@ -48,15 +48,30 @@ KernelRequest::Handler report_uncached_acl(KernelRequest& request, fuse_ino_t no
 }
 
 // libfuse 3.14 does not pass FUSE_SETXATTR_ACL_KILL_SGID on.
-bool may_keep_set_group_id_bit(const KernelRequest& request, gid_t gid) {
-  if (request.get_caller().uid == 0 || request.get_caller().gid == gid) return true;
+bool may_keep_set_group_id_bit(fuse_req_t request, gid_t gid) {
+  if (fuse_req_ctx(request)->uid == 0 || fuse_req_ctx(request)->gid == gid) return true;
   std::vector<gid_t> groups(NGROUPS_MAX);
-  groups.resize(
-      std::max(fuse_req_getgroups(request.get_raw_request(), NGROUPS_MAX, groups.data()), 0));
+  groups.resize(std::max(fuse_req_getgroups(request, NGROUPS_MAX, groups.data()), 0));
   return std::ranges::count(groups, gid) > 0;
 }
 
 }  // namespace
+
+SetIdBits select_cleared_bits(fuse_req_t request, const MountNode& node) {
+  const FileAttributes& file = node.kernel_attributes.get_latest();
+  const bool depends_on_membership = (file.mode & (S_ISGID | S_IXGRP)) == S_ISGID;
+  return depends_on_membership && !may_keep_set_group_id_bit(request, file.gid)
+             ? SetIdBits::kClearAsNonMember
+             : SetIdBits::kClear;
+}
+
+SetIdBits select_set_id_bits(const KernelRequest& request, const MountNode& node) {
+  const fuse_ctx& caller = request.get_caller();
+  // Ganesha truncates as root, for any user.
+  if (caller.uid == 0 && !request.get_context().nfs_gateway.is_server_thread(caller.pid))
+    return SetIdBits::kKeep;
+  return select_cleared_bits(request.get_raw_request(), node);
+}
 
 void reply_with_acl(fuse_req_t request, const FileAttributes& attributes, std::string_view name,
                     size_t buffer_size) {
@@ -88,7 +103,8 @@ KernelRequest::Handler change_acl(KernelRequest& request, MountNode& node, std::
   AttributeChanges changes;
   changes.clears_set_group_id_bit =
       name == kAccessAclName && !acl.empty() &&
-      !may_keep_set_group_id_bit(request, node.kernel_attributes.get_latest().gid);
+      !may_keep_set_group_id_bit(request.get_raw_request(),
+                                 node.kernel_attributes.get_latest().gid);
   (name == kAccessAclName ? changes.access_acl : changes.default_acl) = std::move(acl);
   node.dentry.recent_lookup.reset();
   const TimePoint request_time = context.get_time();

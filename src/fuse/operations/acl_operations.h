@@ -16,4 +16,9 @@ void handle_acl_query(fuse_req_t request, fuse_ino_t node_id, const char* name, 
 KernelRequest::Handler change_acl(KernelRequest& request, MountNode& node, std::string name,
                                   std::string acl);
 
+// Returns the set-id bits that a change of the contents of `node` clears, if the caller lacks
+// CAP_FSETID. The second function is for requests that do not say whether it does.
+SetIdBits select_cleared_bits(fuse_req_t request, const MountNode& node);
+SetIdBits select_set_id_bits(const KernelRequest& request, const MountNode& node);
+
 }  // namespace quorumfs

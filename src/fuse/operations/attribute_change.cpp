@@ -1,6 +1,7 @@
 #include "fuse/operations/attribute_change.h"
 
 #include "fuse/caller/path_calls.h"
+#include "fuse/operations/acl_operations.h"
 
 namespace quorumfs {
 namespace {
@@ -25,8 +26,17 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
   // No system call sets a mode together with these. The kernel has removed the set-id bits from the
   // mode that it last saw.
   if (changes.size || changes.uid || changes.gid) {
-    changes.clears_set_id_bits = changes.mode || !changes.size || uid != 0;
+    const SetIdBits bits = select_set_id_bits(request, node);
+    changes.clears_set_id_bits = changes.mode || !changes.size || bits != SetIdBits::kKeep;
+    changes.clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember;
     changes.mode.reset();
+  }
+  MountContext& context = request.get_context();
+  // The kernel derives such a mode from the reported one, whose other bits must not be stored.
+  if (changes.mode && only_clears_set_id_bits(context.nfs_gateway.get_reported_mode(
+                                                  node.kernel_attributes.get_latest()),
+                                              *changes.mode)) {
+    changes.mode = node.mode & (*changes.mode | ACCESSPERMS);
   }
   // The kernel has admitted any other caller for its capabilities.
   if (uid != 0 && needs_ownership(changes) && node.kernel_attributes.may_have_owner(uid)) {
@@ -38,7 +48,6 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
   // The kernel sends such a mode for any writer, before a copy or fallocate.
   const bool may_precede_write =
       node.open_count > 0 && changes.mode && only_clears_set_id_bits(node.mode, *changes.mode);
-  MountContext& context = request.get_context();
   // This mount may keep its lease, so no recall ends the kernel's cache.
   if (S_ISDIR(node.mode)) {
     for (const fuse_ino_t node_id : context.nodes.list_node_ids(node)) {

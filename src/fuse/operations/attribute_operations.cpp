@@ -125,7 +125,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
   if (const MountNode& node = *context.nodes.get_node(node_id);
       file != nullptr && node.mapping.has_final_pages) {
     const FileAttributes& attributes = node.kernel_attributes.get_latest();
-    const struct stat status = to_stat(attributes);
+    const struct stat status = to_stat(context, attributes);
     fuse_reply_attr(request, &status,
                     std::max(to_seconds(attributes.lease_expiry - context.get_time()), 0.0));
     return;

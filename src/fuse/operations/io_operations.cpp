@@ -9,6 +9,7 @@
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/operations/acl_operations.h"
 #include "fuse/operations/direct_read.h"
 #include "fuse/writes/request_gathering.h"
 #include "fuse/writes/write_acknowledgement.h"
@@ -389,12 +390,15 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
 
 void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t length, off_t offset,
                   fuse_file_info* file) {
+  MountContext& context = KernelSession::get_context(request);
   const bool clears_set_id_bits = KernelSession::get_write_flags(data) & FUSE_WRITE_KILL_SUIDGID;
   WriteArguments write{
       .open_handle = file->fh,
       .offset = static_cast<uint64_t>(offset),
-      .data = KernelSession::get_context(request).session.take_write_data(data, length),
-      .set_id_bits = clears_set_id_bits ? SetIdBits::kClear : SetIdBits::kKeep,
+      .data = context.session.take_write_data(data, length),
+      .set_id_bits = clears_set_id_bits
+                         ? select_cleared_bits(request, *context.open_files.at(file->fh).node)
+                         : SetIdBits::kKeep,
       .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
   if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
   dispatch_request<write_or_append>(request, std::move(write), file->flags);
@@ -424,12 +428,12 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
                           co_await read_open_file(request.get_context(), source.fh, source_offset,
                                                   std::min(length, kMaxCopyBytes)));
   // The request does not say whether the descriptor or the mount is synchronous.
-  const WriteArguments write{
-      .open_handle = target.fh,
-      .offset = static_cast<uint64_t>(target_offset),
-      .data = std::move(data),
-      .set_id_bits = request.get_caller().uid != 0 ? SetIdBits::kClear : SetIdBits::kKeep,
-      .may_be_buffered = false};
+  const WriteArguments write{.open_handle = target.fh,
+                             .offset = static_cast<uint64_t>(target_offset),
+                             .data = std::move(data),
+                             .set_id_bits = select_set_id_bits(
+                                 request, *request.get_context().open_files.at(target.fh).node),
+                             .may_be_buffered = false};
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(target.fh).node;
   const Range range{write.offset, write.offset + write.data.size()};
@@ -475,11 +479,13 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   }
   co_await wait_for_buffered_writes(*node);
   request.set_end_offset(offset + length);
-  const auto result =
-      co_await context.client.allocate_range(node->handle, offset, length,
-                                             {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
-                                              .clears_range = (flags & kClearingFlags) != 0,
-                                              .clears_set_id_bits = request.get_caller().uid != 0});
+  const SetIdBits bits = select_set_id_bits(request, *node);
+  const auto result = co_await context.client.allocate_range(
+      node->handle, offset, length,
+      {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+       .clears_range = (flags & kClearingFlags) != 0,
+       .clears_set_id_bits = bits != SetIdBits::kKeep,
+       .clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember});
   QFS_CO_RETURN_IF_ERROR(result);
   change.reset();
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {

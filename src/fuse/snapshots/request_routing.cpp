@@ -24,6 +24,11 @@ void route_lookup(fuse_req_t request, fuse_ino_t node_id, const char* name) {
   route_request<&Operations::lookup>(request, node_id, name);
 }
 
+void route_opendir(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file) {
+  KernelSession::get_context(request).nfs_gateway.detect_server(*fuse_req_ctx(request));
+  route_request<&Operations::opendir>(request, node_id, file);
+}
+
 // Only these two can name a snapshot node in second position: the target of a copy is open for
 // writing.
 void route_link(fuse_req_t request, fuse_ino_t node_id, fuse_ino_t parent_id, const char* name) {
@@ -75,6 +80,7 @@ Operations make_routing_operations(const Operations& live_operations) {
       &Operations::setattr, &Operations::setlk, &Operations::setxattr, &Operations::statfs,
       &Operations::unlink, &Operations::write>(live_operations);
   operations.lookup = route_lookup;
+  operations.opendir = route_opendir;
   operations.link = route_link;
   operations.rename = route_rename;
   return operations;

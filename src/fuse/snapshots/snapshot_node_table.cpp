@@ -8,8 +8,10 @@ fuse_ino_t SnapshotNodeTable::add_reference(fuse_ino_t parent_id, std::string na
                                             SnapshotNode node) {
   const auto [entry, is_new] =
       node_ids_by_entry_.try_emplace({parent_id, std::move(name), node.inode}, next_node_id_);
-  if (is_new) slots_[next_node_id_++] = {std::move(node), entry};
-  ++slots_.at(entry->second).lookup_count;
+  if (is_new) slots_[next_node_id_++].entry = entry;
+  Slot& slot = slots_.at(entry->second);
+  slot.node = std::move(node);
+  ++slot.lookup_count;
   return entry->second;
 }
 

@@ -24,17 +24,17 @@ ino_t get_inode_number(SnapshotInode inode) {
   return (inode.inode_id + inode.snapshot.snapshot_id * kGoldenRatioMultiplier) | kSnapshotNodeBit;
 }
 
-struct stat make_status(const SnapshotNode& node) {
-  struct stat status = to_stat(node.attributes);
+struct stat make_status(const MountContext& context, const SnapshotNode& node) {
+  struct stat status = to_stat(context, node.attributes);
   status.st_ino = get_inode_number(node.inode);
   return status;
 }
 
 // Adds a reference to the node.
-fuse_entry_param make_entry(SnapshotNodeTable& nodes, fuse_ino_t parent_id, std::string name,
+fuse_entry_param make_entry(MountContext& context, fuse_ino_t parent_id, std::string name,
                             const SnapshotNode& node, Duration entry_timeout) {
-  return {.ino = nodes.add_reference(parent_id, std::move(name), node),
-          .attr = make_status(node),
+  return {.ino = context.snapshot_nodes.add_reference(parent_id, std::move(name), node),
+          .attr = make_status(context, node),
           .attr_timeout = to_seconds(kContentsTimeout),
           .entry_timeout = to_seconds(entry_timeout)};
 }
@@ -42,7 +42,8 @@ fuse_entry_param make_entry(SnapshotNodeTable& nodes, fuse_ino_t parent_id, std:
 Result<void> reply_with_node(KernelRequest& request, fuse_ino_t parent_id, std::string name,
                              const SnapshotNode& node, Duration entry_timeout) {
   SnapshotNodeTable& nodes = request.get_context().snapshot_nodes;
-  const fuse_entry_param entry = make_entry(nodes, parent_id, std::move(name), node, entry_timeout);
+  const fuse_entry_param entry =
+      make_entry(request.get_context(), parent_id, std::move(name), node, entry_timeout);
   if (fuse_reply_entry(request.get_raw_request(), &entry) != 0)
     nodes.remove_references(entry.ino, 1);
   return {};
@@ -61,6 +62,9 @@ Task<Result<DirectoryVersion>> load_version(MountContext& context, fuse_ino_t li
   QFS_CO_ASSIGN_OR_RETURN(version.restricted_ancestors,
                           co_await list_snapshot_ancestors(context.client, version.node));
   std::erase_if(version.restricted_ancestors, is_searchable_by_all);
+  // Ganesha looks the name up as root. A refusal would fail its whole listing of `.snapshots`.
+  if (context.nfs_gateway.is_active() && !version.restricted_ancestors.empty())
+    version.node.attributes.mode &= ~ACCESSPERMS;
   // The kernel caches the others.
   if (!version.restricted_ancestors.empty()) nodes.get_cached_versions(list_id)[name] = version;
   co_return version;
@@ -95,7 +99,8 @@ void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
 }
 
 void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
-  const struct stat status = make_status(get_node(request, node_id));
+  const struct stat status =
+      make_status(KernelSession::get_context(request), get_node(request, node_id));
   fuse_reply_attr(request, &status, to_seconds(kContentsTimeout));
 }
 
@@ -234,8 +239,8 @@ Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer
     if (entry_size > available_size) break;
     used_size += entry_size;
     if (const auto attributes = std::move(entry.attributes); kIsPlus && attributes) {
-      parameters = make_entry(context.snapshot_nodes, node_id, entry.name,
-                              {entry.inode, *attributes}, kContentsTimeout);
+      parameters =
+          make_entry(context, node_id, entry.name, {entry.inode, *attributes}, kContentsTimeout);
       node_ids.push_back(parameters.ino);
       add_entry();
     }

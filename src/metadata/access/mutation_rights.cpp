@@ -31,6 +31,17 @@ Result<void> check_squashed_creation(const proto::CreateInode& creation) {
   return {};
 }
 
+// Otherwise the client could give a set-id file contents of its choice.
+void request_set_id_removal(proto::MutationRequest& request) {
+  if (request.has_commit_write()) request.mutable_commit_write()->set_clears_set_id_bits(true);
+  if (request.has_allocate_range()) request.mutable_allocate_range()->set_clears_set_id_bits(true);
+  if (request.has_create_inode()) request.mutable_create_inode()->set_clears_set_id_bits(true);
+  if (!request.set_attributes().has_size()) return;
+  proto::SetAttributes& change = *request.mutable_set_attributes();
+  change.set_clears_set_id_bits(true);
+  if (change.has_mode()) change.set_mode(change.mode() & ~kSetIdBits);
+}
+
 }  // namespace
 
 Result<void> restrict_to_credential(const proto::Credential& credential,
@@ -44,6 +55,7 @@ Result<void> restrict_to_credential(const proto::Credential& credential,
   if (credential.squashes_root() && request.has_set_attributes()) {
     command.mutable_principal()->set_squashes_root(true);
   }
+  if (credential.squashes_root()) request_set_id_removal(*command.mutable_mutation());
   for (const proto::CredentialVolume& volume : credential.volumes()) {
     command.mutable_principal()->add_volume_ids(volume.volume_id());
   }

@@ -9,7 +9,7 @@
 namespace quorumfs {
 
 // For the leader. Makes the checks that need no state, and adds the remaining restrictions to
-// `command.principal`. Credentials never change, so all attempts of a mutation get one answer.
+// `command`. Credentials never change, so all attempts of a mutation get one answer.
 Result<void> restrict_to_credential(const proto::Credential& credential,
                                     proto::PartitionCommand& command);
 

@@ -24,7 +24,8 @@ Result<proto::MutationResponse> apply_allocation(const Mutation& mutation, Inode
   const uint64_t size = file.change_attributes(mutation.time_ns).size();
   if (request.clears_range()) file.clear_range(range, mutation.time_ns);
   if (!request.keeps_size() && range.end > size) file.resize_file(range.end, mutation.time_ns);
-  if (request.clears_set_id_bits()) file.clear_set_id_bits(mutation.time_ns);
+  if (request.clears_set_id_bits())
+    file.clear_set_id_bits(mutation.time_ns, request.clears_set_group_id_bit());
   file.notify_watchers(mutation.request);
   return make_attributes_response(file);
 }

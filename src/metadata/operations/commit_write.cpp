@@ -70,7 +70,8 @@ Result<proto::MutationResponse> apply_write(const Mutation& mutation, InodeUpdat
   const proto::CommitWrite& write = mutation.request.commit_write();
   const uint64_t offset = get_write_offset(write, file);
   file.write_extents(offset, write.extents(), mutation.time_ns);
-  if (write.clears_set_id_bits()) file.clear_set_id_bits(mutation.time_ns);
+  if (write.clears_set_id_bits())
+    file.clear_set_id_bits(mutation.time_ns, write.clears_set_group_id_bit());
   file.notify_watchers(mutation.request);
 
   proto::MutationResponse response;

@@ -126,6 +126,11 @@ Result<proto::MutationResponse> open_existing_inode(const Mutation& mutation, In
     inode.resize_file(0, mutation.time_ns);
     inode.notify_watchers(mutation.request);
   }
+  if (is_regular_file && action != proto::EXISTING_FILE_OPEN &&
+      mutation.request.create_inode().clears_set_id_bits() &&
+      inode.get_tables().has_feature(kCorrectionsFeature)) {
+    inode.clear_set_id_bits(mutation.time_ns);
+  }
   if (mutation.request.create_inode().registers_writer()) register_writer(mutation, inode);
   return make_attributes_response(inode);
 }

@@ -67,7 +67,8 @@ Result<proto::MutationResponse> apply_attributes(const Mutation& mutation, Inode
   const bool is_file = !is_directory(inode.get_record());
   proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
   if (request.has_size()) inode.resize_file(request.size(), time_ns);
-  if (request.clears_set_id_bits() && is_file) inode.clear_set_id_bits(time_ns);
+  if (request.clears_set_id_bits() && is_file)
+    inode.clear_set_id_bits(time_ns, request.clears_set_group_id_bit());
   apply_permission_changes(request, attributes);
   if (request.has_uid()) attributes.set_uid(request.uid());
   if (request.has_gid()) attributes.set_gid(request.gid());

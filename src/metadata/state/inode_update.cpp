@@ -89,10 +89,11 @@ void InodeUpdate::resize_file(uint64_t size, int64_t time_ns) {
   if (size == 0) clear_file_hint();
 }
 
-void InodeUpdate::clear_set_id_bits(int64_t time_ns) {
+void InodeUpdate::clear_set_id_bits(int64_t time_ns, bool is_non_member) {
   const uint32_t mode = get_attributes().mode();
-  change_attributes(time_ns).set_mode(mode &
-                                      ~((mode & S_IXGRP) != 0 ? S_ISUID | S_ISGID : S_ISUID));
+  const bool clears_both =
+      (mode & S_IXGRP) != 0 || (is_non_member && tables_.has_feature(kCorrectionsFeature));
+  change_attributes(time_ns).set_mode(mode & ~(clears_both ? S_ISUID | S_ISGID : S_ISUID));
 }
 
 void InodeUpdate::replace_entry(const proto::TransactionStep& step, int64_t time_ns,

@@ -48,7 +48,7 @@ class InodeUpdate {
   void clear_range(Range range, int64_t time_ns);
   void resize_file(uint64_t size, int64_t time_ns);
   // Clears the setuid bit, and the setgid bit if the file is group-executable.
-  void clear_set_id_bits(int64_t time_ns);
+  void clear_set_id_bits(int64_t time_ns, bool is_non_member = false);
   // Replaces the `old_entry` of `step` with its `new_entry`, in this directory. The snapshots
   // after `cut_id` have the change.
   void replace_entry(const proto::TransactionStep& step, int64_t time_ns, SnapshotId cut_id);
