@@ -7,6 +7,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <tuple>
 
 #include "common/log.h"
 #include "io/process/descriptor.h"
@@ -50,6 +51,8 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
   if (process_id_ == 0) {
     dup2(abort_file.get_number(), STDIN_FILENO);
     close_range(STDIN_FILENO + 1, ~0U, 0);
+    // The working directory would keep its file system busy, which can be this mount.
+    std::ignore = chdir("/");
     prctl(PR_SET_PDEATHSIG, kAbortSignal);
     int signal_number = 0;
     if (getppid() == parent_id) sigwait(&abort_signals, &signal_number);

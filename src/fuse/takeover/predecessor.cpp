@@ -53,7 +53,8 @@ Result<Predecessor> Predecessor::request_mount(const std::string& mount_point,
   }
   if (message != TakeoverMessage::kState || predecessor.descriptors_.size() < 2) {
     return make_error(ErrorCode::kBusy,
-                      "the mount process of {} has ended, or has not answered within {} s",
+                      "the mount process of {} has ended, has other namespaces or privileges than "
+                      "this one, or has not answered within {} s",
                       mount_point, to_seconds(kResponseTimeout));
   }
   QFS_RETURN_IF_ERROR(predecessor.read_state(own_header));

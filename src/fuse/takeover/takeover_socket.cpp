@@ -1,6 +1,9 @@
 #include "fuse/takeover/takeover_socket.h"
 
+#include <linux/capability.h>
 #include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <array>
@@ -19,7 +22,8 @@ constexpr int kSocketType = SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK;
 struct MessageBuffer {
   TakeoverMessage message{};
   iovec part{&message, sizeof message};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxDescriptorCount * sizeof(int)) +
+                                        CMSG_SPACE(sizeof(ucred))> control{};
   msghdr header{.msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data()};
 };
 
@@ -36,11 +40,48 @@ bool call_with_address(decltype(&connect) call, const Descriptor& socket, std::s
               offsetof(sockaddr_un, sun_path) + 1 + length) == 0;
 }
 
-bool has_same_user(const Descriptor& connection) {
+// Returns the process that has called connect(2) or listen(2). Its id is 0 if this PID namespace
+// does not contain it, or after an error.
+ucred read_peer(const Descriptor& connection) {
   ucred peer{};
   socklen_t length = sizeof peer;
-  return getsockopt(connection.get_number(), SOL_SOCKET, SO_PEERCRED, &peer, &length) == 0 &&
-         peer.uid == geteuid();
+  getsockopt(connection.get_number(), SOL_SOCKET, SO_PEERCRED, &peer, &length);
+  return peer;
+}
+
+bool shares_namespace(pid_t process_id, const char* type) {
+  std::array<char, 64> own_path{}, other_path{};
+  fmt::format_to(own_path.data(), "/proc/self/ns/{}", type);
+  fmt::format_to(other_path.data(), "/proc/{}/ns/{}", process_id, type);
+  struct stat own{}, other{};
+  return stat(own_path.data(), &own) == 0 && stat(other_path.data(), &other) == 0 &&
+         own.st_dev == other.st_dev && own.st_ino == other.st_ino;
+}
+
+bool has_admin_capability(pid_t process_id) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = process_id};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[CAP_TO_INDEX(CAP_SYS_ADMIN)].effective & CAP_TO_MASK(CAP_SYS_ADMIN)) != 0;
+}
+
+// An abstract socket has no permissions, so a container with the host's network reaches it. A
+// trusted process could also replace the mount itself.
+bool is_trusted_process(const ucred& peer) {
+  if (peer.pid == 0 || peer.uid != geteuid() || !shares_namespace(peer.pid, "pid") ||
+      !shares_namespace(peer.pid, "user")) {
+    return false;
+  }
+  return has_admin_capability(getpid()) ? has_admin_capability(peer.pid)
+                                        : shares_namespace(peer.pid, "mnt");
+}
+
+// The listener of a parked mount outlives its creator. receive_message() checks the actual sender.
+bool may_be_predecessor(const ucred& creator) {
+  return is_trusted_process(creator) ||
+         (creator.pid != 0 && creator.uid == geteuid() &&
+          access(fmt::format("/proc/{}/ns/mnt", creator.pid).c_str(), F_OK) != 0 &&
+          errno == ENOENT);
 }
 
 }  // namespace
@@ -59,7 +100,7 @@ Result<Descriptor> listen_for_successors(const MountIdentity& mount) {
 
 std::optional<Descriptor> accept_successor(const Descriptor& listener) {
   Descriptor connection(accept4(listener.get_number(), nullptr, nullptr, SOCK_CLOEXEC));
-  if (!has_same_user(connection)) return std::nullopt;
+  if (!is_trusted_process(read_peer(connection))) return std::nullopt;
   return connection;
 }
 
@@ -79,13 +120,17 @@ std::vector<std::string> list_takeover_sockets(const std::string& mount_point) {
 Result<Descriptor> connect_to_predecessor(const std::string& mount_point) {
   for (const std::string& name : list_takeover_sockets(mount_point)) {
     Descriptor connection(socket(AF_UNIX, kSocketType, 0));
-    if (call_with_address(connect, connection, name) && has_same_user(connection))
+    const int is_enabled = 1;
+    if (setsockopt(connection.get_number(), SOL_SOCKET, SO_PASSCRED, &is_enabled,
+                   sizeof is_enabled) != 0)
+      return make_system_error(errno, "set SO_PASSCRED");
+    if (call_with_address(connect, connection, name) && may_be_predecessor(read_peer(connection)))
       return connection;
   }
-  return make_error(
-      ErrorCode::kNotFound,
-      "{} has no mount process of uid={} in this network namespace, or that is older than 0.6.0",
-      mount_point, geteuid());
+  return make_error(ErrorCode::kNotFound,
+                    "{} has no mount process of 0.6.0 or later with uid={} and with this process's "
+                    "namespaces and privileges",
+                    mount_point, geteuid());
 }
 
 bool send_message(const Descriptor& connection, TakeoverMessage message,
@@ -110,12 +155,18 @@ std::optional<TakeoverMessage> receive_message(const Descriptor& connection, Dur
   MessageBuffer buffer;
   if (descriptors != nullptr) buffer.header.msg_controllen = buffer.control.size();
   if (recvmsg(connection.get_number(), &buffer.header, MSG_CMSG_CLOEXEC) <= 0) return std::nullopt;
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&buffer.header);
-      control != nullptr && descriptors != nullptr) {
+  if (descriptors == nullptr) return buffer.message;
+  ucred sender{};
+  for (cmsghdr* control = CMSG_FIRSTHDR(&buffer.header); control != nullptr;
+       control = CMSG_NXTHDR(&buffer.header, control)) {
+    if (control->cmsg_type == SCM_CREDENTIALS)
+      std::memcpy(&sender, CMSG_DATA(control), sizeof sender);
+    if (control->cmsg_type != SCM_RIGHTS) continue;
     const std::span numbers(reinterpret_cast<const int*>(CMSG_DATA(control)),
                             (control->cmsg_len - CMSG_LEN(0)) / sizeof(int));
     for (const int number : numbers) descriptors->emplace_back(number);
   }
+  if (!is_trusted_process(sender)) return std::nullopt;
   return buffer.message;
 }
 

@@ -130,6 +130,35 @@ def test_root_squash_refuses_changes_by_root_only(shared_cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("uid, arguments, expected_mode", [
+    (USER_ID, ["--root-squash"], 0o755), (0, ["--root-squash"], 0o755), (USER_ID, [], 0o755),
+    (0, [], 0o6755),
+])
+def test_library_clears_set_id_bits_unless_root_has_full_rights(
+    shared_cluster, uid, arguments, expected_mode
+):
+    volume = create_volume(shared_cluster)
+    config_path = create_credential(shared_cluster, "--volume", volume, *arguments)
+    os.chown(config_path.with_suffix(".key"), uid, uid)
+    changes = {"write": lambda files: files.open("write", "r+b").write(b"new"),
+               "truncate": lambda files: files.open("truncate", "r+b").truncate(1)}
+    # Root squash refuses every creation by root.
+    if uid != 0:
+        changes |= {"append": lambda files: files.open("append", "ab").write(b"new"),
+                    "open": lambda files: files.open("open", "wb"),
+                    "recreate": lambda files: files.recreate("recreate")}
+    paths = {name: shared_cluster.mounts[0] / volume[1:] / name for name in changes}
+    for path in paths.values():
+        path.write_bytes(b"old")
+        path.chmod(0o6755)
+    run_as_user(uid, lambda: [change(quorumfs.FileSystem(config_path))
+                              for change in changes.values()])
+    for name, path in paths.items():
+        assert path.read_bytes() != b"old"
+        assert stat.S_IMODE(path.stat().st_mode) == expected_mode, name
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_takeover_replaces_the_key_of_a_mount_with_open_files(shared_cluster):
     volume = create_volume(shared_cluster)
     with (mount_with_credential(shared_cluster, "--volume", volume, name=volume) as root,

@@ -3,20 +3,14 @@
 import contextlib
 import os
 import random
-import re
-import shutil
 import subprocess
 import sys
 
-import pytest
+from local_cluster import wait_until
+from mount_support import add_mount
+from nfs_support import REQUIRES_GANESHA, run_gateway
 
-from local_cluster import REPOSITORY_DIRECTORY, wait_until
-from mount_support import add_mount, make_isolation_script
-from test_kernel_attributes import requires_root
-
-pytestmark = [
-    requires_root, pytest.mark.skipif(not shutil.which("ganesha.nfsd"), reason="needs NFS-Ganesha"),
-]
+pytestmark = REQUIRES_GANESHA
 
 # Appends each line of its input through one NFS handle, and prints the whole file.
 CLIENT_PROGRAM = """
@@ -37,31 +31,6 @@ for line in sys.stdin.buffer:
     assert library.nfs_pread(context, file, c_uint64(0), c_uint64(100), buffer) == size
     print(buffer.value.decode(), flush=True)
 """
-
-
-@contextlib.contextmanager
-def run_gateway(mount_point, client_pid, directory):
-    """Run Ganesha and its rpcbind in the client's network namespace."""
-    manual = (REPOSITORY_DIRECTORY / "docs/nfs.md").read_text()
-    configuration = re.search("(NFS_CORE_PARAM.*?)```", manual, re.DOTALL)[1]
-    config_path, log_path = directory / "ganesha.conf", directory / f"{mount_point.name}.log"
-    config_path.write_text(
-        configuration.replace("/mnt/render", str(mount_point)).replace("10.1.0.0/16", "127.0.0.1")
-        + "NFSV4 { Graceless = true; RecoveryRoot = /run; }")
-    log_path.touch()
-    script = f"""{make_isolation_script(mount_point)}
-        mount -t tmpfs tmpfs /run && rpcbind &&
-        ganesha.nfsd -F -f {config_path} -L {log_path} -p /run/ganesha.pid"""
-    with subprocess.Popen([
-        "nsenter", "--net", "--target", str(client_pid), "unshare", "--mount-proc", "--pid",
-        "--kill-child", "sh", "-c", script,
-    ]) as gateway:
-        try:
-            wait_until(lambda: "NFS SERVER INITIALIZED" in log_path.read_text())
-            yield
-        finally:
-            gateway.kill()
-            print(log_path.read_text())
 
 
 def test_open_file_survives_a_failover_to_another_mount(

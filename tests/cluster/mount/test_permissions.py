@@ -77,6 +77,24 @@ def test_unprivileged_modification_clears_set_id_bits(directories, flags, data):
     assert stat.S_IMODE(second.stat().st_mode) == 0o777
 
 
+@pytest.mark.parametrize("groups, expected_mode", [([], 0o666), ([GROUP_ID], 0o2666)])
+@pytest.mark.parametrize("change", [
+    lambda path: os.write(os.open(path, os.O_WRONLY), b"data"),
+    lambda path: os.truncate(path, 1),
+    lambda path: os.posix_fallocate(os.open(path, os.O_WRONLY), 0, 500),
+    lambda path: os.copy_file_range(*[os.open(path, os.O_RDWR)] * 2, 3, 0, 4),
+], ids=["write", "truncate", "fallocate", "copy_file_range"])
+def test_only_a_member_keeps_a_setgid_bit_without_group_execution(
+    directories, change, groups, expected_mode
+):
+    first, second = (directory / "file" for directory in directories)
+    first.write_bytes(b"program")
+    os.chown(first, OWNER_ID, GROUP_ID)
+    first.chmod(0o2666)
+    run_as_user(OTHER_ID, lambda: change(first), groups)
+    assert stat.S_IMODE(second.stat().st_mode) == expected_mode
+
+
 @pytest.mark.parametrize("create, flags", [
     (os.mknod, os.O_RDONLY), (os.mknod, os.O_WRONLY), (os.mkdir, os.O_RDONLY),
 ])

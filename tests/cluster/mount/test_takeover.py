@@ -10,6 +10,7 @@ import signal
 import socket
 import struct
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -247,12 +248,15 @@ def test_running_calls_are_applied_exactly_once(mount, remote):
     assert int.from_bytes((remote / "counter").read_bytes()) == (remote / "count").stat().st_size
 
 
-def connect_to_mount(mount):
+def find_socket_name(mount):
     prefix = f"@quorumfs-mount/{mount.root.stat().st_dev:x}/"
-    name = next(word for word in Path("/proc/net/unix").read_text(errors="replace").split()
+    return next(word[1:] for word in Path("/proc/net/unix").read_text(errors="replace").split()
                 if word.startswith(prefix))
+
+
+def connect_to_mount(mount):
     connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    connection.connect("\0" + name[1:])
+    connection.connect("\0" + find_socket_name(mount))
     return connection
 
 
@@ -296,6 +300,69 @@ def test_other_user_gets_no_state(mount):
         assert connect_to_mount(mount).recv(1) == b""
 
     run_as_user(5001, request_state)
+
+
+CONTAINER_COMMANDS = pytest.mark.parametrize("container_command", [
+    ["setpriv", "--bounding-set=-all", "--inh-caps=-all"],
+    ["unshare", "--pid", "--kill-child"],
+    ["unshare", "--map-root-user"],
+], ids=["no capabilities", "PID namespace", "user namespace"])
+
+
+@requires_root
+@CONTAINER_COMMANDS
+def test_root_of_a_container_gets_no_state(mount, container_command):
+    program = """if True:
+        import socket, sys
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        connection.connect("\\0" + sys.argv[1])
+        print(connection.recv(1))"""
+    command = [*container_command, sys.executable, "-c", program, find_socket_name(mount)]
+    assert subprocess.check_output(command, text=True, timeout=60) == "b''\n"
+    mount.replace_process()
+
+
+@requires_root
+@CONTAINER_COMMANDS
+@pytest.mark.parametrize("creator_exits", [False, True])
+def test_state_from_a_container_is_refused(mount, container_command, creator_exits):
+    program = """if True:
+        import os, select, socket, sys
+        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        listener.bind("\\0" + sys.argv[1])
+        if sys.argv[2] == "False":
+            listener.listen()
+        elif (child_id := os.fork()) == 0:
+            listener.listen()
+            os._exit(0)
+        else:
+            os.waitpid(child_id, 0)
+        print("ready", flush=True)
+        if listener in select.select([listener, sys.stdin], [], [])[0]:
+            connection = listener.accept()[0]
+            socket.send_fds(connection, [b"S"], [os.memfd_create("state")] * 2)
+            sys.stdin.read()"""
+    socket_name, pid = find_socket_name(mount), mount.get_pid()
+    os.kill(pid, signal.SIGKILL)
+    try:
+        wait_until(lambda: socket_name not in Path("/proc/net/unix").read_text(errors="replace"))
+        with subprocess.Popen(
+            [*container_command, sys.executable, "-c", program, socket_name, str(creator_exits)],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+        ) as container:
+            assert container.stdout.readline() == "ready\n"
+            assert "privileges" in mount.run_mount("--takeover", check=False).stderr
+    finally:
+        mount.pid_path.unlink()
+        subprocess.run(["umount", "--lazy", "--no-canonicalize", mount.root], check=True)
+
+
+def test_takeover_from_a_directory_on_the_mount_leaves_it_unused(mount):
+    mount.run_mount("--takeover", cwd=mount.directory)
+    pid = mount.get_pid()
+    child_ids = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    wait_until(lambda: all(os.readlink(f"/proc/{process_id}/cwd") == "/"
+                           for process_id in [pid, *child_ids]), timeout=20)
 
 
 @requires_root
