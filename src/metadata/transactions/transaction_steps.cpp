@@ -5,6 +5,7 @@
 #include "metadata/operations/immutability.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/update_writers.h"
+#include "metadata/snapshots/preserved_parents.h"
 #include "metadata/snapshots/snapshot_operations.h"
 
 namespace quorumfs {
@@ -197,6 +198,12 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
       step.kind() == Step::SET_ATTRIBUTES && !authorize_change(operation, mutation, inode);
   *step.mutable_attributes() = is_refused ? export_attributes(inode.get_record())
                                           : operation.apply_change(mutation, inode)->attributes();
+  if (step.kind() == Step::MOVE_INODE && S_ISDIR(step.attributes().mode()) &&
+      tables.has_feature(kCorrectionsFeature)) {
+    update_preserved_parents(
+        tables.store, step.attributes(),
+        tables.snapshots.get_stamp(step.attributes().volume_id(), transaction.cut_id()));
+  }
 }
 
 }  // namespace

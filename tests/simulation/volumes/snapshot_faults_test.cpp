@@ -159,6 +159,38 @@ TEST_P(SnapshotFaultsTest, SnapshotsWithoutFaultsAreConsistentAndFailNoWrite) {
   check_final_state();
 }
 
+TEST_P(SnapshotFaultsTest, MovedDirectoryHasTheParentThatListsIt) {
+  worker_tasks.cancel_all();
+  const auto move_directory = [&](std::string name) -> Task<void> {
+    get_value(co_await worker->create_directory(directory_ids[0], name, {.mode = 0755}));
+    for (size_t index = 0;; index = (index + 1) % kPartitionCount) {
+      get_value(co_await worker->rename_entry(directory_ids[index], name,
+                                              directory_ids[(index + 1) % kPartitionCount], name));
+    }
+  };
+  TaskScope move_task(worker->get_runtime());
+  move_task.spawn(move_directory("shot"));
+  simulator.run_for(500ms);
+  const SnapshotReader reader(*client);
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = std::to_string(index);
+    run_task(take_snapshot(name));
+    const SnapshotKey key{
+        volume_id, get_value(run_task(find_snapshot(*client, volume_id, name))).snapshot_id()};
+    std::vector<InodeId> listing_ids, parent_ids;
+    for (const InodeId directory_id : directory_ids) {
+      const auto entry = run_task(reader.look_up_entry({key, directory_id}, "shot"));
+      if (!entry) continue;
+      listing_ids.push_back(directory_id);
+      parent_ids.push_back(entry->attributes.value_or(FileAttributes()).parent_id);
+    }
+    EXPECT_EQ(listing_ids.size(), 1);
+    EXPECT_EQ(parent_ids, listing_ids) << "snapshot " << name;
+    if (index > 0)
+      get_value(run_task(delete_snapshot(*client, volume_id, std::to_string(index - 1))));
+  }
+}
+
 TEST_P(SnapshotFaultsTest, SnapshotSucceedsWhileEveryCheckOfTheCutIsSlow) {
   for (int index = 0; index < cluster.get_node_count(); ++index)
     cluster.get_host(index).set_network_delay(30ms);
