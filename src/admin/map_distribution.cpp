@@ -15,6 +15,8 @@ constexpr size_t kRequestConcurrency = 256;
 Task<bool> has_map_version(AdminContext& cluster, Peer peer, uint64_t map_version) {
   proto::GetClusterMapRequest request;
   request.set_known_version(map_version);
+  // After a restart, a node uses its stored map, and so does a recovery of the controller.
+  request.set_waits_for_storage(true);
   const Result<proto::ClusterMapUpdate> update = co_await cluster.rpc_client.call(
       peer, kGetClusterMap, request, cluster.get_deadline(kRequestTimeout));
   co_return update && update->map().version() >= map_version;

@@ -25,7 +25,19 @@ Task<Result<void>> run_after_first_map(MapSubscriber& subscriber, ClusterConnect
       co_return result;
     fmt::print(stderr, "Waiting for the cluster: {}\n", result.error().message);
   }
-  co_return co_await function(cluster);
+  std::optional<Result<void>> result;
+  TaskScope scope(cluster.loop);
+  scope.spawn(detail::store_result(function(cluster), result));
+  // A command would wait for the nodes without an end, or report them as silent.
+  const auto stop_on_revocation = [&]() -> Task<void> {
+    co_await cluster.view.get_change_queue().wait_until(
+        [&] { return cluster.view.get_revocation().has_value(); });
+    scope.cancel_all();
+  };
+  TaskScope monitor_scope(cluster.loop);
+  monitor_scope.spawn(stop_on_revocation());
+  co_await scope.join();
+  co_return result ? std::move(*result) : check_own_access(cluster.rpc_client, cluster.view);
 }
 
 Result<void> connect_and_run(const std::string& config_path, Access access,

@@ -222,6 +222,8 @@ void Node::register_handlers() {
         update.set_is_confirmed(heartbeat_sender_->is_confirmed());
         if (context.principal.access != Access::kNode) {
           remove_other_credentials(*update.mutable_map(), context.principal.credential_id);
+        } else if (request.waits_for_storage()) {
+          QFS_CO_RETURN_IF_ERROR(co_await map_cache_.save_map());
         }
         co_return update;
       });

@@ -152,6 +152,9 @@ class SecureNetwork final : public Network {
 
   Task<Result<std::unique_ptr<DatagramSocket>>> connect_datagram_socket(
       std::string address, DatagramSocket::Receiver& receiver) override {
+    // Each datagram belongs to a client credential, which can be revoked.
+    if (settings_.key.access == Access::kNode)
+      co_return make_error(ErrorCode::kNotSent, "the node key sends no requests as datagrams");
     auto socket = std::make_unique<SecureDatagramSocket>(cipher_, receiver);
     QFS_CO_ASSIGN_OR_RETURN(
         auto transport, co_await transport_.connect_datagram_socket(std::move(address), *socket));

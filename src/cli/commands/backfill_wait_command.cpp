@@ -1,5 +1,7 @@
 #include "cli/cluster_command.h"
+#include "cli/credential_checks.h"
 #include "cli/output.h"
+#include "cluster/credentials.h"
 #include "maintenance/operations/backfill_wait.h"
 
 namespace quorumfs {
@@ -15,6 +17,9 @@ class BackfillWaitCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    QFS_CO_RETURN_IF_ERROR(check_cluster_wide_credential(cluster.view));
+    if (cluster.view.get_map()->credentials().own_record().is_read_only())
+      co_return make_read_only_error();
     const TimePoint start_time = cluster.loop.get_time();
     TimePoint next_report_time = start_time + kProgressInterval;
     const auto report_progress = [&](const BackfillProgress& progress) {

@@ -86,8 +86,9 @@ class ClusterInitCommand final : public Command {
     QFS_RETURN_IF_ERROR(check_role_count(hosts, "metadata", kVoterCount));
 
     const toml::array seeds = choose_seeds(hosts, kSeedCount);
-    QFS_RETURN_IF_ERROR(add_output("admin.toml", ConfigKind::kClient, "node.key",
-                                   toml::table{{"seeds", choose_seeds(hosts, hosts.size())}}));
+    QFS_RETURN_IF_ERROR(add_output(
+        "admin.toml", ConfigKind::kClient, "node.key",
+        toml::table{{"admin_key_file", "node.key"}, {"seeds", choose_seeds(hosts, hosts.size())}}));
     QFS_RETURN_IF_ERROR(add_output("client/client.toml", ConfigKind::kClient, "client.key",
                                    toml::table{{"seeds", seeds}}));
     for (const HostEntry& host : hosts) {

@@ -1,6 +1,7 @@
 #include <atomic>
 #include <deque>
 
+#include "cli/credential_checks.h"
 #include "cli/dashboard/activity_summary.h"
 #include "cli/status_report.h"
 #include "cli/volume_report.h"
@@ -77,6 +78,7 @@ class DashboardCommand final : public ClusterCommand {
   MapWait get_map_wait() const override { return MapWait::kUnlimited; }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    QFS_CO_RETURN_IF_ERROR(check_cluster_wide_credential(cluster.view));
     PublishedState state{std::make_shared<const Sample>()};
     QFS_CO_ASSIGN_OR_RETURN(const auto server,
                             start_http_server(address_, [&](std::string_view path) {

@@ -1,4 +1,5 @@
 #include "cli/cluster_command.h"
+#include "cli/credential_checks.h"
 #include "cli/output.h"
 #include "client/path_resolution.h"
 #include "common/stripe_geometry.h"
@@ -111,6 +112,7 @@ class InspectCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    QFS_CO_RETURN_IF_ERROR(check_cluster_wide_credential(cluster.view));
     Client client(cluster.loop, cluster.network, cluster.config.seeds, cluster.config.options);
     QFS_CO_RETURN_IF_ERROR(co_await client.connect(cluster.get_deadline(kConnectTimeout)));
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await resolve_path(client, path_));

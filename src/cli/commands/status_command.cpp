@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/credential_checks.h"
 #include "cli/retention_report.h"
 #include "cli/status_report.h"
 #include "cli/version_report.h"
@@ -172,6 +173,7 @@ class StatusCommand final : public ClusterCommand {
   }
 
   Task<Result<void>> run_on_cluster(ClusterConnection& cluster) override {
+    QFS_CO_RETURN_IF_ERROR(check_cluster_wide_credential(cluster.view));
     std::optional<Json> volumes;
     TaskScope scope(cluster.loop);
     scope.spawn(detail::store_result(collect_volumes(cluster), volumes));

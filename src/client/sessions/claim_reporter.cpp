@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
+// The result of an update that no repetition by this process can deliver.
+constexpr uint64_t kRefusedSequence = UINT64_MAX;
 
 }  // namespace
 
@@ -63,6 +65,9 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
     const Result<proto::UpdateClaimsResponse> response = co_await session_.send_renewal(
         partition_id, kUpdateClaims, request, runtime_.get_time() + kRequestTimeout);
     if (response) co_return response->sequence();
+    if (has_error(response, ErrorCode::kUnauthenticated) ||
+        has_error(response, ErrorCode::kUnsupportedVersion))
+      co_return kRefusedSequence;
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
 }
@@ -88,12 +93,15 @@ Task<void> ClaimReporter::report_claims(PartitionId partition_id) {
     const uint64_t checked_id =
         std::exchange(registration_id, session_set_.get_registration_id(partition_id));
     if (!request.changes().empty() || (request.sequence() != 0 && checked_id != registration_id)) {
-      if (co_await deliver_update(partition_id, request) != request.sequence()) {
+      const uint64_t sequence = co_await deliver_update(partition_id, request);
+      if (sequence != request.sequence()) {
         // The last claim was released, the claims have expired, or the partition was restored.
         for (auto& [handle, file] : files) file.is_reported = false;
         request.clear_sequence();
         session_set_.keep_claims(partition_id, 0);
-        continue;
+        if (sequence != kRefusedSequence) continue;
+        // A successor with another key or program reports the open files again.
+        request.clear_changes();
       }
     }
     if (files.empty()) break;

@@ -4,16 +4,19 @@ import fcntl
 import os
 import stat
 import subprocess
+import time
 import tomllib
 import uuid
 
 import pytest
 
 from library_support import quorumfs
-from local_cluster import wait_until
+from local_cluster import BINARY, wait_until
 from mount_support import add_mount, expect_errno, open_descriptor, run_as_user
 
 USER_ID = 1234
+# A mount reports an open or a close within this time.
+CLAIM_REPORT_SECONDS = 3
 
 
 def create_credential(cluster, *arguments, name=None, root_volume=""):
@@ -173,6 +176,58 @@ def test_takeover_replaces_the_key_of_a_mount_with_open_files(shared_cluster):
         assert (root / "file").read_text() == f"{volume} old new"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
+    volume = create_volume(shared_cluster)
+    (shared_cluster.mounts[0] / volume[1:] / "closed").touch()
+    with (mount_with_credential(shared_cluster, "--volume", volume, name=volume) as root,
+          open_descriptor(root / "file", os.O_RDONLY) as descriptor):
+        with open(root / "closed") as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+            time.sleep(CLAIM_REPORT_SECONDS)
+            shared_cluster.run_command("credential", "revoke", volume)
+        time.sleep(CLAIM_REPORT_SECONDS)
+        shared_cluster.run_command(
+            "mount", "--takeover", root, "--pid-file", root.with_suffix(".pid"),
+            "--log-file", shared_cluster.directory / "log" / f"{root.name}.log",
+            "--config", create_credential(shared_cluster, "--volume", volume))
+        assert os.read(descriptor, 100) == volume.encode()
+
+
+@pytest.mark.parametrize("right, command", [
+    ("--volume=/", "status"), ("--volume=/", "inspect /file"), ("--volume=/", "backfill wait"),
+    ("--volume=/", "dashboard"), ("--read-only", "backfill wait"),
+])
+def test_survey_without_the_right_is_refused(shared_cluster, right, command):
+    result = shared_cluster.run_command(
+        *command.split(), "--config", create_credential(shared_cluster, right), check=False,
+        timeout=30)
+    assert (result.returncode, result.stdout) == (1, "") and "permission_denied" in result.stderr
+
+
+def test_read_only_credential_gets_true_reports(shared_cluster):
+    volume = create_volume(shared_cluster)
+    shared_cluster.run_command("backfill", "wait")
+    arguments = ["--config", create_credential(shared_cluster, "--read-only")]
+    assert shared_cluster.get_report("inspect", f"{volume}/file", *arguments)["shard_count"] >= 12
+    assert shared_cluster.get_report("status", *arguments)["is_writable"]
+
+
+def test_revocation_ends_a_running_command(shared_cluster):
+    name = uuid.uuid4().hex
+    with subprocess.Popen(
+        [BINARY, "dashboard", "--listen", "127.0.0.1:0",
+         "--config", create_credential(shared_cluster, name=name)],
+        stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
+    ) as dashboard:
+        try:
+            assert dashboard.stdout.readline().startswith("Serving")
+            shared_cluster.run_command("credential", "revoke", name)
+            assert "is revoked" in dashboard.communicate(timeout=60)[1]
+        finally:
+            dashboard.kill()
+
+
 def test_failed_creation_leaves_no_key_and_no_credential(shared_cluster, tmp_path):
     name = uuid.uuid4().hex
     create_credential(shared_cluster, "--read-only", "--volume", "/", name=name)
@@ -218,3 +273,12 @@ def test_revocation_stops_only_the_clients_of_that_credential(start_cluster):
         assert (farm_root / "log").read_text() == "before before farm"
     credentials = cluster.get_report("credential", "list")["credentials"]
     assert [credential["name"] for credential in credentials] == ["farm"]
+
+
+def test_node_key_writes_after_the_withdrawal_of_default(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.run_command("credential", "revoke", "default")
+    config_text = cluster.config_path.read_text()
+    cluster.config_path.write_text(config_text.replace("client.key", "node.key"))
+    cluster.run_command("put", "-", "/file", input="contents")
+    assert cluster.run_command("get", "/file", "-").stdout == "contents"

@@ -232,6 +232,34 @@ TEST_F(CredentialTest, RootSquashDeniesRootOwnersSetIdFilesAndDevices) {
   EXPECT_TRUE(run_as_guest(guest->set_attributes(show_file, {.mode = 02666})));
 }
 
+TEST_F(CredentialTest, RootSquashClearsSetIdBitsAtEachChangeOfTheContents) {
+  connect_guest({.squashes_root = true});
+  const auto expect_cleared_bits = [&](auto change) {
+    get_value(run_task(client->set_attributes(show_file, {.mode = 06755})));
+    get_value(run_as_guest(std::move(change)));
+    EXPECT_EQ(get_attributes("/show/file").mode, S_IFREG | 0755);
+  };
+  expect_cleared_bits(guest->write_file(show_file, 0, Buffer::copy_from("x")));
+  expect_cleared_bits(guest->allocate_range(show_file, 0, 1, {.clears_range = true}));
+  expect_cleared_bits(guest->set_attributes(show_file, {.mode = 06755, .size = 5}));
+  expect_cleared_bits(guest->create_file(show_id, "file", CreateMode::kTruncate, {.uid = 7}));
+  expect_cleared_bits(guest->create_file(show_id, "file", CreateMode::kRecreate, {.uid = 7}));
+}
+
+TEST_F(CredentialTest, ConfirmedRevocationSurvivesACrashOfAnIsolatedNode) {
+  connect_guest({});
+  simulator.run_for(3s);
+  // A node stores at most one map per second by itself.
+  add_credential("successor", {});
+  get_value(revoke_name("guest"));
+  const int node_index = cluster.get_node_count() - 1;
+  cluster.crash_node(node_index);
+  isolate_node(node_index);
+  get_value(cluster.start_node(node_index));
+  simulator.run_for(3s);
+  EXPECT_EQ(get_node_error(node_index, kGetNodeTime), ErrorCode::kUnauthenticated);
+}
+
 TEST_F(CredentialTest, MapOfAClientHasOnlyItsOwnCredential) {
   connect_guest({{"/show"}});
   add_credential("secret project", {{"/other"}});

@@ -295,15 +295,16 @@ TEST_F(UdpDatagramTest, AuthorizerGetsTheCredentialOfEachDatagram) {
 }
 
 TEST_F(UdpDatagramTest, ReplyComesFromTheAddressThatReceivedTheRequest) {
-  EXPECT_TRUE(call_with_key(node_key, "127.0.0.2:" + start_server("0.0.0.0"), 1));
+  EXPECT_TRUE(
+      call_with_key(derive_client_key(node_key), "127.0.0.2:" + start_server("0.0.0.0"), 1));
   EXPECT_EQ(server.get_accepted_connection_count(), 0);
 }
 
 TEST_F(UdpDatagramTest, DualStackListenerRepliesToBothFamilies) {
   if (!loop.get_network().listen("[::1]:0", {})) return skip_outside_ci("IPv6 is unavailable");
   const std::string port = start_server("[::]");
-  EXPECT_TRUE(call_with_key(node_key, "[::1]:" + port, 1));
-  EXPECT_TRUE(call_with_key(node_key, "127.0.0.2:" + port, 1));
+  EXPECT_TRUE(call_with_key(derive_client_key(node_key), "[::1]:" + port, 1));
+  EXPECT_TRUE(call_with_key(derive_client_key(node_key), "127.0.0.2:" + port, 1));
   EXPECT_EQ(server.get_accepted_connection_count(), 0);
 }
 
