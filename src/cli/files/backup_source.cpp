@@ -5,6 +5,7 @@
 #include "cli/files/cluster_source.h"
 #include "cli/files/file_command.h"
 #include "client/attribute_conversion.h"
+#include "cluster/credentials.h"
 #include "metadata/queries/partition_queries.h"
 #include "rpc/error_record.h"
 
@@ -72,6 +73,7 @@ Result<ExtendedAttributes> read_stored_attributes(const PartitionTables& tables,
 
 BackupSource::BackupSource(BackupNamespace& backup, Client& client)
     : backup_(backup),
+      client_(client),
       group_client_(client.get_rpc_client(), client.get_cluster_view()),
       segment_directory_(client.get_runtime(), group_client_, client.get_cluster_view()),
       data_path_(client.get_runtime(), client.get_rpc_client(), client.get_cluster_view(),
@@ -79,8 +81,9 @@ BackupSource::BackupSource(BackupNamespace& backup, Client& client)
 
 Result<SourceEntry> BackupSource::find_entry(const std::string& path) {
   if (path.empty()) return make_error(ErrorCode::kNotFound, "the path is empty");
-  InodeId inode_id = kRootInodeId;
+  InodeId inode_id = client_.get_root_inode_id();
   for (const auto name : absl::StrSplit(path, '/', absl::SkipEmpty())) {
+    QFS_RETURN_IF_ERROR(add_path_to_error(path + " in the backup", read_inode(inode_id)));
     proto::LookupRequest request;
     request.set_directory_id(inode_id);
     request.set_name(std::string(name));
@@ -104,6 +107,8 @@ Result<FileAttributes> BackupSource::read_inode(InodeId inode_id) {
         proto::InodeRecord buffer;
         const proto::InodeRecord* inode = tables.inodes.find_inode(inode_id, buffer);
         QFS_RETURN_IF_ERROR(check_readable(inode, inode_id, 0));
+        QFS_RETURN_IF_ERROR(
+            check_volume_in_scope(client_.get_credential(), inode->attributes().volume_id()));
         return to_file_attributes(export_attributes(*inode));
       });
 }

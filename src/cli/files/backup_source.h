@@ -13,7 +13,8 @@ class BackupSource final : public TreeSource {
  public:
   BackupSource(BackupNamespace& backup, Client& client);
 
-  // Follows no symlinks. Errors: kNotFound, kNotDirectory, kInvalidArgument.
+  // Starts at the client's root, and follows no symlinks. Errors: kNotFound, kNotDirectory,
+  // kInvalidArgument; kPermissionDenied outside the volumes of the client's credential.
   Result<SourceEntry> find_entry(const std::string& path);
 
   EntryPageReader open_directory(const SourceEntry& directory) override;
@@ -27,6 +28,7 @@ class BackupSource final : public TreeSource {
   Task<Result<std::vector<DirectoryEntry>>> read_entry_page(proto::ReadDirectoryRequest& request);
 
   BackupNamespace& backup_;
+  const Client& client_;
   GroupClient group_client_;
   RemoteSegmentDirectory segment_directory_;
   DataPath data_path_;

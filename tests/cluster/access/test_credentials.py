@@ -13,6 +13,7 @@ import pytest
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 from mount_support import add_mount, expect_errno, open_descriptor, run_as_user
+from test_monitoring import find_free_address
 
 USER_ID = 1234
 # A mount reports an open or a close within this time.
@@ -216,7 +217,7 @@ def test_read_only_credential_gets_true_reports(shared_cluster):
 def test_revocation_ends_a_running_command(shared_cluster):
     name = uuid.uuid4().hex
     with subprocess.Popen(
-        [BINARY, "dashboard", "--listen", "127.0.0.1:0",
+        [BINARY, "dashboard", "--listen", find_free_address(),
          "--config", create_credential(shared_cluster, name=name)],
         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True,
     ) as dashboard:
@@ -282,3 +283,19 @@ def test_node_key_writes_after_the_withdrawal_of_default(start_cluster):
     cluster.config_path.write_text(config_text.replace("client.key", "node.key"))
     cluster.run_command("put", "-", "/file", input="contents")
     assert cluster.run_command("get", "/file", "-").stdout == "contents"
+
+
+def test_restore_path_reads_only_the_volumes_of_its_credential(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=14)
+    volume, other = create_volume(cluster), create_volume(cluster)
+    nested = os.path.basename(create_volume(cluster, volume))
+    (cluster.mounts[0] / "file").write_text("root volume")
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    command = ["admin", "restore-path", "--config", create_credential(cluster, "--volume", volume),
+               tmp_path / "backup"]
+    cluster.run_command(*command, "/file", "/copy")
+    assert (cluster.mounts[0] / volume[1:] / "copy").read_text() == volume
+    for path, expected_error in [(f"{other}/file", "not_found"), ("/", "permission_denied"),
+                                 (f"/{nested}/file", "permission_denied")]:
+        assert expected_error in get_command_error(cluster, *command, path, "/refused")
+    assert not list((cluster.mounts[0] / volume[1:]).glob(f"*/{nested}/file"))
