@@ -29,7 +29,10 @@ void add_value_checks(CLI::App& app) {
     const std::string type_name = option->get_type_name();
     const std::string type = type_name.substr(0, type_name.find(':'));
     // CLI11 would take an empty value as 0, or as an absent option.
-    const bool needs_value = type == "FLOAT" || (type == "TEXT" && !option->get_positional());
+    // Empty mount options are a list without elements.
+    const bool may_be_empty = option->get_positional() || app.get_name() == "mount" ||
+                              option->check_lname("mount-options");
+    const bool needs_value = type == "FLOAT" || (type == "TEXT" && !may_be_empty);
     option->transform([type, needs_value](std::string value) {
       if (value.ends_with(kEscapeSuffix)) value.pop_back();
       if (type == "INT" || type == "UINT") return normalize_integer(value, type == "INT");

@@ -32,7 +32,15 @@ Result<void> exclude_needed_files(const fs::path& directory, std::set<std::strin
        entry.increment(error)) {
     std::error_code ignored;
     if (!entry->is_regular_file(ignored)) continue;
-    QFS_ASSIGN_OR_RETURN(const auto header, read_header(entry->path()));
+    auto readable_header = read_header(entry->path());
+    // Another user's file may be an incremental backup, with any older file as its base.
+    if (has_error(readable_header, ErrorCode::kPermissionDenied)) {
+      std::erase_if(names, [&](const std::string& name) {
+        return fs::last_write_time(directory / name, ignored) <= entry->last_write_time(ignored);
+      });
+      continue;
+    }
+    QFS_ASSIGN_OR_RETURN(const auto header, std::move(readable_header));
     if (!header) continue;
     base_names[entry->path().filename()] = header->base_file_name();
     if (is_backup_retained(retention, header->backup_id())) names.erase(entry->path().filename());

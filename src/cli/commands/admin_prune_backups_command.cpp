@@ -21,7 +21,8 @@ class AdminPruneBackupsCommand final : public ClusterCommand {
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> kept_paths,
                             prune_backups(paths_, constraints.backup_retention()));
     for (const std::string& path : kept_paths)
-      fmt::print("Kept {}, which is retained or the base of another backup.\n", escape_name(path));
+      fmt::print("Kept {}, which is retained or may be the base of another backup.\n",
+                 escape_name(path));
     co_return {};
   }
 

@@ -52,6 +52,9 @@ class UploadDestination final : public ClusterDestination {
     QFS_CO_RETURN_IF_ERROR(values);
     metadata = {*file, /*is_preserved=*/true, *values};
     metadata.attributes.mode &= S_IFMT | ACCESSPERMS;
+    // Such a credential cannot create a file of root.
+    if (file->uid == 0 && client_.get_credential().squashes_root())
+      metadata.attributes.uid = geteuid();
     metadata.attributes.atime_ns = metadata.attributes.mtime_ns = kCurrentTime;
     co_return {};
   }

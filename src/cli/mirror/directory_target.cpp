@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/syscall.h>
 
+#include "cli/files/local_file.h"
 #include "cli/files/local_tree.h"
 #include "cli/files/mounted_inode.h"
 #include "common/posix_acl.h"
@@ -126,13 +127,25 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
             return entry.check_call(return_value, "flock");
           return make_error(ErrorCode::kBusy, "another run has locked the target");
         }));
+    co_return co_await run_on_entry(fmt::format("{}/probe", kMirrorDirectoryName),
+                                    std::bind_front(&DirectoryTarget::probe_file_system, this));
+  }
+
+  // A full file system keeps the defaults, with which a run only repeats more updates.
+  Result<void> probe_file_system(const LocalEntry& entry) {
+    const Result<Descriptor> file = entry.create_file();
+    if (!file) return {};
+    // It is 1 ns below a multiple of the coarsest resolution, which is 2 s.
+    constexpr int64_t kProbeTimeNs = 1'500'000'001'999'999'999;
+    const std::array times{to_file_timespec(kProbeTimeNs), to_file_timespec(kProbeTimeNs)};
+    if (futimens(file->get_number(), times.data()) == 0) {
+      QFS_ASSIGN_OR_RETURN(const FileAttributes attributes, entry.get_attributes());
+      time_resolution_ns_ =
+          std::clamp<int64_t>(kProbeTimeNs - attributes.mtime_ns + 1, 1, 2s / 1ns);
+    }
     // A file server can refuse root too.
-    const auto probe_chown = [this](const LocalEntry& entry) -> Result<void> {
-      if (const auto file = entry.create_file())
-        may_change_owners_ = fchown(file->get_number(), geteuid() + 1, -1) == 0;
-      return entry.remove_tree();
-    };
-    co_return co_await run_on_entry(fmt::format("{}/probe", kMirrorDirectoryName), probe_chown);
+    may_change_owners_ = fchown(file->get_number(), geteuid() + 1, -1) == 0;
+    return entry.remove_tree();
   }
 
   Task<Result<void>> verify_lock() override { co_return {}; }
@@ -152,9 +165,10 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
   }
 
   Task<Result<TargetStatus>> get_status(std::string path) override {
-    return run_on_entry(path, [](const LocalEntry& entry) -> Result<TargetStatus> {
+    return run_on_entry(path, [this](const LocalEntry& entry) -> Result<TargetStatus> {
       QFS_ASSIGN_OR_RETURN(const FileAttributes attributes, entry.get_attributes());
-      return TargetStatus{attributes, attributes.is_directory() && entry.is_mount_point()};
+      return TargetStatus{attributes, attributes.is_directory() && entry.is_mount_point(),
+                          time_resolution_ns_};
     });
   }
 
@@ -166,7 +180,8 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
       if (may_change_owners_) co_return false;
       if (!source.is_directory()) source.mode &= ~(S_ISUID | S_ISGID);
     }
-    if (attributes.mtime_ns != source.mtime_ns ||
+    const TargetStatus status{.attributes = attributes, .time_resolution_ns = time_resolution_ns_};
+    if (!status.has_mtime(source.mtime_ns) ||
         (attributes.mode != source.mode && !source.is_symlink()))
       co_return false;
     std::erase_if(metadata.extended_attributes,
@@ -302,6 +317,7 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
   const std::string path_;
   const Descriptor root_;
   bool may_change_owners_ = true;
+  int64_t time_resolution_ns_ = 1;
   std::optional<Descriptor> lock_file_;
   BlockingPool pool_;
 };

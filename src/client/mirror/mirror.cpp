@@ -1,6 +1,7 @@
 #include "client/mirror/mirror.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/chrono.h>
 #include <google/protobuf/text_format.h>
 
@@ -23,6 +24,19 @@ constexpr size_t kMaxStaleInodeCount = 20'000;
 // Covers the time until a quota reflects a removal.
 constexpr Duration kSpaceTimeout = 15s;
 constexpr Duration kSpacePollInterval = 500ms;
+
+// 0.6.0 refuses unknown fields, and skips these lines as comments.
+constexpr char kLaterFieldPrefix[] = "\n#+ ";
+
+std::string encode_state(const State& state) {
+  std::string text;
+  TextFormat::PrintToString(state, &text);
+  for (const char* name : {"complete_snapshot_name", "stale_inode_ids", "target_id"}) {
+    absl::StrReplaceAll(
+        {{fmt::format("\n{}:", name), fmt::format("{}{}:", kLaterFieldPrefix, name)}}, &text);
+  }
+  return text;
+}
 
 class Mirror {
  public:
@@ -120,8 +134,9 @@ class Mirror {
     const auto is_own_snapshot = [&](const std::string& name) {
       return name.empty() || name.starts_with("mirror-" + state_.mirror_name() + '-');
     };
-    if (!TextFormat::ParseFromString(text, &state_) || !State::Phase_IsValid(state_.phase()) ||
-        !is_own_snapshot(state_.old_snapshot_name()) ||
+    if (!TextFormat::ParseFromString(absl::StrReplaceAll(text, {{kLaterFieldPrefix, "\n"}}),
+                                     &state_) ||
+        !State::Phase_IsValid(state_.phase()) || !is_own_snapshot(state_.old_snapshot_name()) ||
         !is_own_snapshot(state_.new_snapshot_name())) {
       return make_error(ErrorCode::kCorruption, "{} in the target is malformed", kMirrorStatePath);
     }
@@ -172,8 +187,7 @@ class Mirror {
   }
 
   Task<Result<void>> store_state() {
-    std::string text;
-    TextFormat::PrintToString(state_, &text);
+    const std::string text = encode_state(state_);
     const std::string path = fmt::format("{}.new", kMirrorStatePath);
     QFS_CO_ASSIGN_OR_RETURN(const DestinationEntry entry, co_await target_.locate_entry(path));
     const CopiedMetadata metadata{.attributes = {.mode = S_IFREG | S_IRUSR | S_IWUSR}};

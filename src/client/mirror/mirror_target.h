@@ -16,11 +16,15 @@ inline constexpr char kSourceMirrorPath[] = ".quorumfs-mirror/source";
 inline constexpr size_t kMaxMirrorStateBytes = 1 << 20;
 
 struct TargetStatus {
+  bool has_mtime(int64_t mtime_ns) const {
+    return attributes.mtime_ns <= mtime_ns &&
+           __int128_t{mtime_ns} - attributes.mtime_ns < time_resolution_ns;
+  }
   // Whether a regular file has the size and mtime of `source`, or another inode its type and value.
   bool resembles_source(const FileAttributes& source) const {
     if ((attributes.mode & S_IFMT) != (source.mode & S_IFMT)) return false;
     if (source.is_regular_file())
-      return attributes.size == source.size && attributes.mtime_ns == source.mtime_ns;
+      return attributes.size == source.size && has_mtime(source.mtime_ns);
     return attributes.symlink_target == source.symlink_target &&
            attributes.device_number == source.device_number;
   }
@@ -28,6 +32,8 @@ struct TargetStatus {
   FileAttributes attributes;
   // It is the root of another volume or file system, which a mirror never changes.
   bool is_foreign = false;
+  // The file system rounds times down to a multiple of this.
+  int64_t time_resolution_ns = 1;
 };
 
 // The tree that a mirror writes to. Paths are relative to its root, which is ".", and lead through

@@ -89,8 +89,11 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
       const bool is_in_deleted_directory =
           link.directory_id != root_id_ &&
           diff_.inodes.at(link.directory_id).links[kNewSide].empty();
+      // It would make its deleted directory look like another mirror's target.
+      const bool is_mirror_state = link.name == kMirrorDirectoryName;
       // A replaced file stays until its successor is copied, which may have lost its data.
-      if (!is_in_deleted_directory && !(S_ISREG(inode.file_type) && new_file_links.contains(link)))
+      if ((!is_in_deleted_directory || is_mirror_state) &&
+          !(S_ISREG(inode.file_type) && new_file_links.contains(link)))
         items.push_back({inode_id, get_target_path(kOldSide, link, staged_paths), link});
     }
   }
@@ -98,8 +101,8 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
     pass_.walk.add_to_entry_count(1);
     co_return ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(item.path));
   };
-  QFS_CO_ASSIGN_OR_RETURN(items,
-                          co_await process_items(std::move(items), Order::kAny, remove_link));
+  QFS_CO_ASSIGN_OR_RETURN(
+      items, co_await process_items(std::move(items), Order::kChildrenFirst, remove_link));
   mark_successors_stale(items);
   co_return {};
 }

@@ -200,8 +200,11 @@ void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* status,
 
 KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t node_id) {
   MountContext& context = request.get_context();
-  QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage,
-                          co_await context.client.get_usage(context.nodes.get_inode_id(node_id)));
+  const InodeId inode_id =
+      is_snapshot_node(node_id)
+          ? get_volume_root_id(context.snapshot_nodes.get_node(node_id).inode.snapshot.volume_id)
+          : context.nodes.get_inode_id(node_id);
+  QFS_CO_ASSIGN_OR_RETURN(const FileSystemUsage usage, co_await context.client.get_usage(inode_id));
   struct statvfs status{};
   status.f_bsize = status.f_frsize = kUsageBlockBytes;
   status.f_blocks = usage.capacity_bytes / kUsageBlockBytes;

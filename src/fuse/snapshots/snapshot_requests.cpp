@@ -252,8 +252,8 @@ Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer
   co_return Result<void>{};
 }
 
-void handle_statfs(fuse_req_t request, fuse_ino_t) {
-  KernelSession::get_context(request).live_operations.statfs(request, FUSE_ROOT_ID);
+void handle_statfs(fuse_req_t request, fuse_ino_t node_id) {
+  KernelSession::get_context(request).live_operations.statfs(request, node_id);
 }
 
 // No lock conflicts with another, because the contents never change.

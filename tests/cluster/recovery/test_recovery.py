@@ -10,9 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from administration import (
-    assert_files_equal, is_healthy, read_node_config, run_in_threads, run_node,
-    run_verified_writers, start_cluster_with_metadata_nodes, write_file, write_tree,
-)
+    assert_files_equal, check_snapshots_and_mirrors, is_healthy, read_node_config, run_in_threads,
+    run_node, run_verified_writers, start_cluster_with_metadata_nodes, write_file, write_tree)
 from local_cluster import BINARY, wait_until
 
 
@@ -81,7 +80,7 @@ def test_restore_keeps_the_present_fragment_locations(start_cluster, tmp_path):
     assert_files_equal(cluster, files)
     cluster.run_command("backfill", "wait")
     cluster.run_command("gc", "run")
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
     cluster.kill_nodes(range(11, 15))
     assert_files_equal(cluster, files)
 
@@ -121,7 +120,7 @@ def test_interrupted_restore_can_be_repeated(start_cluster, tmp_path):
         process.kill()
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     assert_files_equal(cluster, files)
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_restore_returns_deleted_files_after_reclamation(start_cluster, tmp_path):
@@ -143,7 +142,7 @@ def test_restore_returns_deleted_files_after_reclamation(start_cluster, tmp_path
     assert not later_ids & get_inode_ids(cluster, new_files)
     cluster.run_command("gc", "run")
     assert_files_equal(cluster, files | new_files)
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
     wait_until(lambda: is_healthy(cluster))
 
 
@@ -164,7 +163,7 @@ def test_backup_during_renames_across_partitions_is_consistent(start_cluster, tm
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     cluster.stop()
     cluster.start()
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
     assert sorted(path.name for path in tree.glob("*/*")) == [f"file.{i}" for i in range(8)]
 
 

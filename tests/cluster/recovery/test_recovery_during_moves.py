@@ -8,7 +8,8 @@ import subprocess
 
 import pytest
 
-from administration import assert_files_equal, start_cluster_with_metadata_nodes, write_tree
+from administration import (
+    assert_files_equal, check_snapshots_and_mirrors, start_cluster_with_metadata_nodes, write_tree)
 from local_cluster import BINARY, wait_until
 
 FIRST_MEMBERS = range(14, 23)
@@ -79,7 +80,7 @@ def test_restore_stages_again_after_its_replicas_have_moved(cluster, tmp_path):
             fifo.write(contents[-1:])
     assert_files_equal(cluster, files)
     assert len(cluster.run_command("ls", "/links").stdout.splitlines()) == 500
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_backup_starts_again_after_its_replicas_have_moved(cluster, tmp_path):

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from administration import read_file, run_in_threads, write_file
+from administration import check_snapshots_and_mirrors, read_file, run_in_threads, write_file
 from library_support import quorumfs
 from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
 from test_group_diagnosis import run_nodes
@@ -91,7 +91,7 @@ def test_entries_of_lost_inodes_can_be_removed(cluster):
     assert "does not exist; run" in cluster.run_command("stat", "/removed", check=False).stderr
     cluster.run_command("rm", "-r", "/removed", "/replaced")
     cluster.run_command("mkdir", "/replaced")
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
     assert cluster.run_command("ls", "/").stdout.split() == ["replaced"]
 
 
@@ -110,7 +110,7 @@ def test_file_of_a_half_undone_rename_survives_the_removal_of_its_old_name(clust
     for name in contents:
         cluster.run_command("rm", f"/shot/{name}")
         assert read_file(cluster, f"/{name}") == contents[name]
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 @contextlib.contextmanager
@@ -205,7 +205,7 @@ def test_file_keeps_a_name_if_a_recovery_undoes_its_new_name(cluster):
     cluster.run_command("mv", path, "/shot/frame")
     cluster.run_command("rm", "-r", os.path.dirname(path))
     assert read_file(cluster, "/shot/frame") == contents
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_directory_of_a_half_undone_rename_has_one_name(cluster):
@@ -216,7 +216,7 @@ def test_directory_of_a_half_undone_rename_has_one_name(cluster):
     (parent,) = (path for path in ["/", "/shot/"]
                  if "take" in cluster.run_command("ls", path).stdout.split())
     assert read_file(cluster, f"{parent}take/frame") == contents
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_directory_keeps_its_only_reachable_name(cluster):
@@ -230,7 +230,7 @@ def test_directory_keeps_its_only_reachable_name(cluster):
 
     lose_changes_of_partition_1(cluster, publish_directory)
     assert read_file(cluster, "/shot/frame") == contents
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_cycle_of_directories_gets_a_path(cluster):

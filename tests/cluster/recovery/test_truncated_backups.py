@@ -5,7 +5,10 @@ import struct
 import tarfile
 from pathlib import Path
 
+import pytest
+
 from checksum import compute_crc32c
+from known_issue import KnownIssue, check_known_issue
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[2] / "compatibility"
 # The field tag of BackupPage.records.
@@ -65,6 +68,14 @@ def test_only_intact_backups_pass_the_verification(shared_cluster, tmp_path):
         for backup in read_released_backups(archive_path):
             # The cluster id is compared after the verification.
             assert "the backup is of cluster" in verify_backup(backup), archive_path
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="backup-check-misses-rows")
+def test_backup_without_its_sessions_is_refused(shared_cluster, tmp_path):
+    (backup,) = read_released_backups(ARCHIVE_DIRECTORY / "0.5.0.tar.xz")
+    assert (tmp_path / "backup").write_bytes(remove_rows(backup, b"S")) < len(backup)
+    result = shared_cluster.run_command("admin", "restore", tmp_path / "backup", check=False)
+    check_known_issue("is incomplete" in result.stderr, result.stderr)
 
 
 def test_backup_of_an_unused_namespace_with_a_long_log_is_complete(start_cluster, tmp_path):

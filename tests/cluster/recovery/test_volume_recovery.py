@@ -3,6 +3,7 @@
 import pytest
 
 from administration import check_snapshots_and_mirrors, read_file, write_file
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from test_recovery_inconsistencies import create_directory_in_partition, lose_changes_of_partition
 
@@ -26,7 +27,7 @@ def test_restore_returns_volumes_usage_and_limits_to_the_backup(start_cluster, t
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     assert cluster.get_report("volume", "list") == expected_volumes
     assert cluster.get_report("volume", "usage", "/show")["used_bytes"] == 4096
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
     wait_until(lambda: "quota_exceeded" in cluster.run_command(
         "put", "-", "/show/new", input="data", check=False).stderr)
 
@@ -47,7 +48,7 @@ def test_recovery_of_partition_0_makes_the_catalog_agree_with_the_inodes(start_c
     (problem,) = cluster.get_report("fsck", check=False)["problems"]
     assert problem["kind"] == "volume_mismatch" and "/converted/reverted" in problem["description"]
     cluster.run_command("volume", "create", "--existing", "/converted")
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 @pytest.mark.parametrize("partition_id, damaged_prefix", [(0, "recovered-"), (1, "tuesday")])
@@ -72,7 +73,7 @@ def test_recovery_marks_the_snapshots_that_it_undoes(start_cluster, partition_id
     cluster.run_command("snapshot", "delete", "/", damaged_name)
     cluster.run_command("snapshot", "restore", "/", "monday", "shot", "/shot")
     assert read_file(cluster, "/shot/frame") == contents
-    cluster.run_command("fsck")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_orphan_stays_in_its_volume(start_cluster):
@@ -104,3 +105,20 @@ def test_snapshot_of_a_volume_that_the_catalog_lacks_is_kept(start_cluster):
         "admin", "recover", 0, "--yes", check=False).returncode == 0)
     assert [snapshot["is_damaged"] for snapshot in list_snapshots()] == [True]
     check_snapshots_and_mirrors(cluster)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
+def test_orphan_of_a_lost_volume_is_in_the_snapshots_of_the_root_volume(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+
+    def create_volume():
+        create_directory_in_partition(cluster, "/show", 1)
+        cluster.run_command("volume", "create", "--existing", "/show")
+        create_directory_in_partition(cluster, "/show/shot", 0)
+
+    lose_changes_of_partition(cluster, 1, create_volume)
+    cluster.run_command("rm", "-r", "/show")
+    cluster.run_command("snapshot", "create", "/", "monday")
+    kinds = [problem["kind"] for problem in cluster.get_report("fsck", check=False)["problems"]]
+    assert set(kinds) <= {"dangling_snapshot_entry"}
+    check_known_issue(not kinds, "the snapshot lacks the orphan's inode")

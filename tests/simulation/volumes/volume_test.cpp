@@ -288,6 +288,19 @@ TEST_F(VolumeTest, RepeatedReleaseKeepsALaterHold) {
       is_error(run_task(delete_snapshot(*client, kRootVolumeId, "monday")), ErrorCode::kBusy));
 }
 
+// In sequence, the lookups of the path take longer than a lease lasts.
+TEST_F(VolumeTest, DeletionOfADeepTreeEndsOnASlowNetwork) {
+  add_volume("/deep");
+  std::string path = "/deep";
+  for (int depth = 0; depth < 150; ++depth) path += "/d";
+  add_directories(path);
+  simulator.get_host("client").set_network_delay(10ms);
+  const TimePoint start_time = client->get_runtime().get_time();
+  ASSERT_TRUE(is_ok(delete_recursively("/deep")));
+  // Simulated time, which allows each level 40 network delays.
+  EXPECT_LT((client->get_runtime().get_time() - start_time) / 10ms, 150 * 40);
+}
+
 class UnfinalizedVolumeTest : public VolumeFixture {
  protected:
   UnfinalizedVolumeTest() : VolumeFixture(1, make_options()) {}
