@@ -18,5 +18,6 @@ The leader acknowledges only after this mount has dropped the page, or has lost 
 **Cost.** Up to 256 MiB per mount while files are mapped and open for writing, and one request per merge.
 
 **What remains.** The page still fails with `EIO` if its mount was silent during the other write, after a change of leader or a takeover, or if its copy was evicted.
+It can also fail if the mount had to acknowledge early, because two mounts' page writes waited for each other. With two storing processes on each of two mounts, 8 of about 320 calls of `fsync` failed. None lost a byte silently.
 
 **Tests.** `tests/cluster/mount/test_page_merges.py`.

@@ -83,6 +83,8 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   if (!is_kernel_copy && call.is_caching_without_mapping(node->handle.inode_id)) {
     co_return make_error(ErrorCode::kInvalidArgument, "only mappings may use the page cache");
   }
+  // Before the read has started, other clients' changes need not wait for it.
+  co_await wait_for_buffered_writes(*node);
   co_await page_read.wait_for_predecessors();
   QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
   record_page_read(context, *node, offset, length, data.get_view());
@@ -160,8 +162,8 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
     }
     Task<Result<WriteResult>> attempt =
         write_under_caller_locks(request, inode_id, start_write, std::move(invalidation));
-    Result<WriteResult> result =
-        co_await sizer.measure_write(write.data.size(), std::move(attempt));
+    Result<WriteResult> result = co_await context.open_file_updater.run_local_change(
+        file.node->handle, sizer.measure_write(write.data.size(), std::move(attempt)));
     if (result && result->offset > write.kernel_offset) {
       co_await context.open_file_updater.update_after_append(*file.node, result->version,
                                                              start_time + kSizeUpdateTimeout);
@@ -399,7 +401,9 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
       .set_id_bits = clears_set_id_bits
                          ? select_cleared_bits(request, *context.open_files.at(file->fh).node)
                          : SetIdBits::kKeep,
-      .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0};
+      // After a restart of the mount, an NFS server would confirm the lost writes at their COMMIT.
+      .may_be_buffered = (file->flags & (O_DSYNC | O_DIRECT)) == 0 &&
+                         !KernelSession::get_context(request).nfs_gateway.is_active()};
   if (file->writepage) return dispatch_request<write_pages>(request, std::move(write));
   dispatch_request<write_or_append>(request, std::move(write), file->flags);
 }
@@ -480,12 +484,13 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   co_await wait_for_buffered_writes(*node);
   request.set_end_offset(offset + length);
   const SetIdBits bits = select_set_id_bits(request, *node);
-  const auto result = co_await context.client.allocate_range(
-      node->handle, offset, length,
-      {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
-       .clears_range = (flags & kClearingFlags) != 0,
-       .clears_set_id_bits = bits != SetIdBits::kKeep,
-       .clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember});
+  const auto result = co_await context.open_file_updater.run_local_change(
+      node->handle, context.client.allocate_range(
+                        node->handle, offset, length,
+                        {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+                         .clears_range = (flags & kClearingFlags) != 0,
+                         .clears_set_id_bits = bits != SetIdBits::kKeep,
+                         .clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember}));
   QFS_CO_RETURN_IF_ERROR(result);
   change.reset();
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {

@@ -19,6 +19,9 @@ bool may_wait_for_writer(MountContext& context, const MountNode& node, uint64_t 
   const auto is_resize = [&](const KernelRequest::Link& link) {
     return link.request->may_resize_file(node.handle.inode_id, end_offset);
   };
+  // A page read waits for the buffered writes.
+  const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock();
+  if (buffer && !buffer->is_empty() && node.mapping.accesses.has_page_read()) return true;
   return std::ranges::any_of(context.pending_requests, is_resize) ||
          node.mapping.accesses.has_page_write() || node.mapping.accesses.has_blocked_page_read();
 }
@@ -76,7 +79,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
         file_->notified_attributes.reset();
       }
       if (const std::shared_ptr<MountNode> node = updater_.context_.nodes.find_node(handle)) {
-        node->mapping.accesses.record_outdated_pages({0, UINT64_MAX});
+        node->mapping.accesses.record_outdated_pages(RangeSet({0, UINT64_MAX}));
       }
       updater_.record_change(file_);
     }
@@ -262,11 +265,11 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     }
     if (!may_wait_for_writer(context_, *node, range.end)) continue;
     // Unlike the update, this waits only for the dirty pages in `range`.
-    co_await run_with_deadline(context_.page_invalidator.invalidate_ranges(
-                                   node->node_id, node->mapping.accesses, RangeSet(range)),
+    PageAccessQueue::Access change(node->mapping.accesses, PageAccessQueue::Kind::kRemoteChange,
+                                   range);
+    co_await run_with_deadline(context_.page_invalidator.invalidate_pages(node->node_id, change),
                                context_.get_time() + kUpdatePollInterval);
-    if (node->mapping.accesses.may_have_pages(range))
-      node->mapping.accesses.record_outdated_pages(range);
+    node->mapping.accesses.record_outdated_pages(change.get_remaining_pages());
     co_return;
   }
 }

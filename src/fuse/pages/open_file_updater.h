@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
@@ -36,6 +37,16 @@ class OpenFileUpdater {
   // Makes the kernel drop the pages in `range` and store the current attributes, without waiting
   // for that.
   void start_invalidation(FileHandle handle, Range range);
+  // Runs this mount's `change` of a file. If it is cancelled or has an unknown outcome, no reply
+  // passes its size to the kernel, and the leader notifies only other clients.
+  template <typename Value>
+  Task<Result<Value>> run_local_change(FileHandle handle, Task<Result<Value>> change) {
+    // The query waits until the change is settled.
+    absl::Cleanup update_kernel = [this, handle] { start_invalidation(handle, {0, UINT64_MAX}); };
+    Result<Value> result = co_await change;
+    if (!has_error(result, ErrorCode::kOutcomeUnknown)) std::move(update_kernel).Cancel();
+    co_return result;
+  }
   // Only drops the pages, for which it needs neither the cluster nor a watch.
   void start_page_removal(const MountNode& node, Range range);
   // The kernel has, or is about to get, a size that can be below the data of its cached pages.

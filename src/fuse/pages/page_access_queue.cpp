@@ -64,6 +64,10 @@ bool PageAccessQueue::may_have_pages(Range range) const {
          });
 }
 
+bool PageAccessQueue::has_page_read() const {
+  return std::ranges::count(accesses_, Kind::kPageRead, &Access::kind_) > 0;
+}
+
 bool PageAccessQueue::has_page_write() const {
   return std::ranges::count(accesses_, Kind::kPageWrite, &Access::kind_) > 0;
 }
@@ -76,10 +80,6 @@ bool PageAccessQueue::has_blocked_page_read() const {
 
 void PageAccessQueue::record_end_of_file(uint64_t offset) {
   zeroed_ranges_.add({offset, align_to_pages({offset, offset}).end});
-}
-
-void PageAccessQueue::record_outdated_pages(Range range) {
-  outdated_pages_.add(align_to_pages(range));
 }
 
 void PageAccessQueue::record_failed_pages(Range range) { failed_pages_.add(align_to_pages(range)); }

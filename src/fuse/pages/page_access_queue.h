@@ -26,6 +26,10 @@ class PageAccessQueue {
     // A page read waits for the earlier local changes, and a local change for the earlier page
     // reads. A remote change waits only for the earlier page reads that have started to fetch data.
     Task<void> wait_for_predecessors();
+    // Of a change: the pages that its invalidation may not have dropped yet.
+    RangeSet get_remaining_pages() const {
+      return has_started_ ? pending_pages_ : RangeSet(pages_);
+    }
 
    private:
     friend class PageAccessQueue;
@@ -45,6 +49,7 @@ class PageAccessQueue {
 
   // Returns whether the kernel may have, or is reading or writing, a page that overlaps `range`.
   bool may_have_pages(Range range) const;
+  bool has_page_read() const;
   bool has_page_write() const;
   // Returns whether a page read holds the locks of its pages while it waits for a local change.
   bool has_blocked_page_read() const;
@@ -55,9 +60,8 @@ class PageAccessQueue {
   void record_bytes_beyond_size(Range range) { zeroed_ranges_.add(range); }
   // Returns those offsets below `size` that are zeroed in a cached page.
   RangeSet find_zeroed_ranges(uint64_t size) const;
-  // Records that another client's change of `range` may be acknowledged before its pages are
-  // dropped.
-  void record_outdated_pages(Range range);
+  // Records that another client's change may be acknowledged before `pages` are dropped.
+  void record_outdated_pages(const RangeSet& pages) { outdated_pages_.add(pages); }
   // Returns whether a store to a page in `range` can have followed such an acknowledgement.
   bool has_outdated_page(Range range) const {
     return !outdated_pages_.get_intersection(range).empty();

@@ -6,6 +6,7 @@ namespace quorumfs {
 
 Task<Result<FileAttributes>> run_truncation(MountContext& context, MountNode& node, uint64_t size,
                                             Task<Result<FileAttributes>> truncation) {
+  truncation = context.open_file_updater.run_local_change(node.handle, std::move(truncation));
   const Range rest{get_page_begin(size), size};
   if (rest.get_length() == 0) co_return co_await truncation;
   PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kLocalChange, rest);

@@ -75,6 +75,9 @@ Result<void> check_buffered_writes(const OpenFile& file) {
 
 Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle) {
   const OpenFile file = context.open_files.at(open_handle);
+  // The kernel sends no further requests for a killed call, whose first one has committed all data.
+  if (!file.split_writes.empty())
+    context.open_file_updater.start_invalidation(file.node->handle, {});
   if (file.write_buffer)
     QFS_CO_RETURN_IF_ERROR(co_await flush_buffer(context, *file.node, *file.write_buffer));
   if (file.is_writable) QFS_CO_RETURN_IF_ERROR(check_buffered_writes(file));

@@ -11,6 +11,8 @@ namespace {
 
 // Bounds the time that fsync and close wait, and one file's share of the memory.
 constexpr size_t kMaxRunCount = 9;
+// On a slow link, more could not be committed within the deadline of a flush.
+constexpr size_t kMaxBytesOnSlowLink = 2 * WriteSizer::kMinPartLength;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 // See enable_commit_delay(), and journal/decisions/immutable-trees.md.
@@ -46,7 +48,9 @@ Task<Result<void>> WriteBuffer::add_write(uint64_t offset, Buffer data, SetIdBit
   Run* run = nullptr;
   const auto can_add_write = [&] {
     run = find_extensible_run(offset, data.size(), set_id_bits);
-    return run != nullptr || runs_.size() < kMaxRunCount;
+    return (run != nullptr || runs_.size() < kMaxRunCount) &&
+           (runs_.empty() || sizer_.is_link_fast() ||
+            count_buffered_bytes() + data.size() <= kMaxBytesOnSlowLink);
   };
   co_await progressed_.wait_until(can_add_write);
   const uint64_t reserved_bytes = std::max(data.size(), kMinReservationBytes);
@@ -91,6 +95,12 @@ WriteBuffer::Run* WriteBuffer::find_extensible_run(uint64_t offset, size_t size,
                              set_id_bits == run.set_id_bits &&
                              run.length + size <= sizer_.get_part_length();
   return is_extensible ? &run : nullptr;
+}
+
+size_t WriteBuffer::count_buffered_bytes() const {
+  size_t byte_count = 0;
+  for (const Run& run : runs_) byte_count += run.length;
+  return byte_count;
 }
 
 bool WriteBuffer::is_commit_due() const {

@@ -75,6 +75,7 @@ class WriteBuffer {
 
   Run* find_extensible_run(uint64_t offset, size_t size, SetIdBits set_id_bits);
   void start_pipelined_attempts();
+  size_t count_buffered_bytes() const;
   bool is_commit_due() const;
   Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate);
   Task<Result<WriteResult>> commit_run(Run& run);

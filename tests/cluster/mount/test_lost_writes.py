@@ -9,6 +9,7 @@ import pytest
 from access.test_samba import run_samba
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
+from nfs_support import REQUIRES_GANESHA, add_gateway
 from test_file_watches import read_with_sendfile
 from test_kernel_cache_limits import get_errno
 from test_page_writes import pytestmark as needs_shared_mappings
@@ -88,3 +89,17 @@ def test_samba_reports_a_dropped_buffered_write(full_volume):
         directory.chmod(0o777)
     with run_samba(full_volume.parent) as server:
         assert server.get_error("artist", "put smb.conf frame") == "DISK_FULL"
+
+
+@REQUIRES_GANESHA
+def test_nfs_gateway_refuses_the_write_instead_of_buffering_it(
+    shared_cluster, full_volume, tmp_path
+):
+    for path in (full_volume, *full_volume.parents[:2]):
+        path.chmod(0o777)
+    relative_path = full_volume.relative_to(shared_cluster.mounts[0])
+    with add_gateway(shared_cluster, tmp_path) as gateway:
+        client = gateway.connect_client(1000)
+        file = client.open_file(f"/{relative_path}", os.O_WRONLY)
+        with pytest.raises(OSError):
+            client.write_bytes(file, 0, b"new")
