@@ -12,7 +12,7 @@ from known_issue import KnownIssue, check_known_issue
 from local_cluster import BUILD_DIRECTORY
 
 # The load of the host decides whether these hold. All other rules hold at any speed.
-TIMING_RULES = {"availability", "deadline", "definite_result", "hung", "starvation", "unexpected"}
+TIMING_RULES = {"availability", "deadline", "definite_result", "starvation"}
 # Any other violation of `cluster` is a late or refused command, or a host that was not overloaded.
 CRASH_OR_WRONG_DATA = r"reports a crash|node\.\d+ exited|'verify'.*(corruption|not_found)"
 

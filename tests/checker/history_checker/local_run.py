@@ -94,6 +94,8 @@ def _run_scenarios(cluster: Cluster, injector: FaultInjector, options: RunOption
     cluster.run_command("gc", "run")
     cluster.run_audit(time.monotonic() - start + 10)
     cluster.run_command("fsck")
+    cluster.wait_until_healthy()
+    cluster.run_command("admin", "verify-replicas")
 
 
 def _schedule_scenarios(names: list[str], options: RunOptions) -> Iterator[str]:

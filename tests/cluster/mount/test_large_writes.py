@@ -15,6 +15,7 @@ from pathlib import Path
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import detach_unless_root, kill_process, wait_until
 from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
 from mount_variants import mount_directory
@@ -294,7 +295,8 @@ def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
     assert path.read_bytes().count(value - 1) == length
 
 
-@pytest.mark.parametrize("signal_name", ["SIGTERM", "SIGKILL"])
+@pytest.mark.parametrize("signal_name", ["SIGTERM", pytest.param("SIGKILL", marks=pytest.mark.xfail(
+    raises=KnownIssue, strict=False, reason="the kernel counts only the answered requests"))])
 def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_cluster, signal_name):
     cluster = start_cluster(node_count=14, mount_count=2)
     pid, length, results = cluster.get_pid(0, role="client"), 16 << 20, []
@@ -324,5 +326,5 @@ def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_clus
     if isinstance(result, OSError):
         assert size in ([0] if result.errno == errno.EIO else [0, length])
     else:
-        # After a kill, the kernel counts only the answered requests.
-        assert size == length and (result == length or signal_name == "SIGKILL")
+        assert size == length
+        check_known_issue(result == length, f"write returned {result} of {length} stored bytes")

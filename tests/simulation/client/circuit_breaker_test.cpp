@@ -41,6 +41,21 @@ TEST_F(CircuitBreakerTest, DoesNotHideADeletion) {
   EXPECT_TRUE(is_error(append_text(*first, "c"), ErrorCode::kFileGone));
 }
 
+TEST_F(CircuitBreakerTest, DoesNotHideADeletionThatEndsAnOutageOfSlowVoters) {
+  for (const int index : slow_indexes) {
+    cluster.get_host(index).set_paused(true);
+    cluster.get_host(index).set_network_delay(300ms);
+  }
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(append_text(*first, "b"));
+  for (const int index : slow_indexes) cluster.get_host(index).set_paused(false);
+  set_commit_latency(0s);
+  ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "file"))));
+  const Result<WriteResult> result = append_text(*first, "c");
+  ASSERT_FALSE(result);
+  check_intermittent_issue(has_error(result, ErrorCode::kFileGone), "a refusal hides the deletion",
+                           format_error(result.error()));
+}
+
 TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
   set_commit_latency(0s);
   simulator.run_for(20s);

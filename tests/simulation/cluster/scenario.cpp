@@ -1,5 +1,6 @@
 #include "simulation/cluster/scenario.h"
 
+#include "admin/replica_verification.h"
 #include "maintenance/operations/backfill_wait.h"
 #include "maintenance/operations/consistency_check.h"
 #include "maintenance/operations/reclamation_run.h"
@@ -10,6 +11,7 @@ namespace {
 
 constexpr Duration kBackfillTimeout = 10min;
 constexpr Duration kReclamationTimeout = 2min;
+constexpr Duration kCatchUpTimeout = 1min;
 
 }  // namespace
 
@@ -72,6 +74,7 @@ void Scenario::verify_final_state() {
   EXPECT_GT(workload.get_statistics().acknowledged_write_count, 0);
   verify_after_four_losses();
   verify_after_reclamation();
+  verify_equal_replicas();
   verify_that_no_fragment_leaks();
 }
 
@@ -97,6 +100,24 @@ void Scenario::verify_after_reclamation() {
     ADD_FAILURE() << problem.kind << ": " << problem.description;
   }
   workload.verify_files();
+}
+
+void Scenario::verify_equal_replicas() {
+  const Deadline deadline = simulator.get_time() + kCatchUpTimeout;
+  SimulatedHost& host = simulator.get_host("administrator");
+  const std::unique_ptr<Client> client = cluster.connect_client("administrator");
+  std::string report;
+  AdminContext context{host, client->get_rpc_client(), client->get_cluster_view(),
+                       client->get_group_client(),
+                       [&](std::string_view line) { report += fmt::format("{}\n", line); }};
+  // A member that still catches up cannot be compared. One that differs does not become equal.
+  Result<void> result;
+  while (
+      !(result = simulator.run_task(host, verify_replicas(context, /*replaces_replicas=*/false))) &&
+      simulator.get_time() < deadline) {
+    simulator.run_for(5s);
+  }
+  EXPECT_TRUE(is_ok(result)) << report;
 }
 
 void Scenario::verify_that_no_fragment_leaks() {

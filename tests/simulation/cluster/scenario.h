@@ -15,7 +15,8 @@ struct Scenario {
 
   void run_transient_faults(int round_count);
   void wait_until_backfilled();
-  // Stops the workload, and checks durability, consistency and reclamation. Deletes the files.
+  // Stops the workload, and checks durability, consistency, the replicas and reclamation. Deletes
+  // the files.
   void verify_final_state();
 
   Simulator simulator;
@@ -29,6 +30,7 @@ struct Scenario {
   auto run_operation(Operation operation);
   void verify_after_four_losses();
   void verify_after_reclamation();
+  void verify_equal_replicas();
   void verify_that_no_fragment_leaks();
 };
 

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "replicated_cluster.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 #include "support/slow_host_injector.h"
 
@@ -196,6 +197,18 @@ TEST_P(SlowLeaderTest, SlownessOfAllNodesCausesNoElection) {
   }
 }
 
+TEST_P(SlowLeaderTest, SlightlySlowLeaderOnASlowNetworkIsReplaced) {
+  LoadedGroup group(GetParam());
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+    group.get_host(node_id).set_network_delay(10ms);
+  group.insert_keys(400);
+  const NodeId leader_id = group.find_leader();
+  group.get_host(leader_id).set_network_delay(28ms);
+  group.insert_keys(300);
+  check_known_issue(group.find_leader() != leader_id,
+                    "a leader with twice the round trip keeps leading; node_id", leader_id);
+}
+
 TEST_P(SlowLeaderTest, SlowFollowerCausesNoElection) {
   for (const char* slowness : {"net:100", "inbound:100", "starve:50"}) {
     SCOPED_TRACE(slowness);
@@ -316,6 +329,7 @@ TEST_P(SlowLeaderTest, LeaderWithThreeTimesTheRoundTripOfOthersHandsOverWithinSe
     move_count += last_leader_ids[group_id] != new_leader_ids[group_id];
   // The node that has gained a group may hand one over.
   EXPECT_LE(move_count, 1);
+  check_intermittent_issue(move_count == 0, "a hand-over causes another; move_count", move_count);
 }
 
 TEST_P(SlowLeaderTest, RiseOfAllRoundTripsMovesNoLeader) {
