@@ -12,7 +12,7 @@ Eight immediate attempts met a lost snapshot that was not yet listed as damaged.
 
 ## Fix
 
-It repeats the walk for up to 60 s, and then fails.
+It repeats the walk for up to 60 s, and then reports `unreadable_snapshot`. A first version failed with an error instead, which hid the other problems of that partition.
 
 ## Tests
 

@@ -8,7 +8,7 @@ The volume was `ready`, but thousands of files stayed in the enclosing one, and 
 
 ## Cause
 
-The listing's `file_gone` was taken as a removal by another client. `write-once -r` and its relatives did the same for a lost inode.
+The listing's `file_gone` was taken as a removal by another client. `ls -l`, `write-once -r` and its relatives did the same for a lost inode.
 
 ## Fix
 
@@ -16,7 +16,7 @@ The listing's `file_gone` was taken as a removal by another client. `write-once 
 
 ## Tests
 
-`ConversionRefusesAPublishedTreeThatIsBeingRemoved`
+`ConversionRefusesAPublishedTreeThatIsBeingRemoved`, `test_entries_of_lost_inodes_can_be_removed`
 
 ## Cost
 

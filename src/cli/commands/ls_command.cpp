@@ -3,6 +3,7 @@
 #include "cli/output.h"
 #include "client/directory_reader.h"
 #include "client/snapshots/snapshot_directory.h"
+#include "client/tree/visited_entry.h"
 #include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
@@ -12,14 +13,21 @@ constexpr size_t kAttributeConcurrency = 64;
 
 // Fetches the attributes that a page lacks, and drops the entries without any. Those that were
 // removed meanwhile are no error.
-Task<Result<void>> complete_attributes(Client& client, std::vector<DirectoryEntry>& entries) {
+Task<Result<void>> complete_attributes(Client& client, InodeId directory_id,
+                                       std::vector<DirectoryEntry>& entries) {
   Result<void> result;
   size_t failure_count = 0;
   const auto fetch_attributes = [&](size_t index) -> Task<Result<void>> {
     DirectoryEntry& entry = entries[index];
     if (entry.attributes) co_return Result<void>();
     const auto attributes = co_await client.get_attributes({entry.inode_id, 0});
-    if (has_error(attributes, ErrorCode::kFileGone)) co_return Result<void>();
+    if (has_error(attributes, ErrorCode::kFileGone)) {
+      const VisitedEntry visited{.directory_id = directory_id, .entry = entry};
+      const auto lookup =
+          co_await ignore_error_if_removed(client, visited, Failure(attributes.error()));
+      if (!lookup) result = add_path_to_error(entry.name, lookup);
+      co_return Result<void>();
+    }
     if (attributes) {
       entry.attributes = *attributes;
     } else if (failure_count++ == 0) {
@@ -67,7 +75,9 @@ class ListCommand final : public FileCommand {
       QFS_CO_ASSIGN_OR_RETURN(std::vector<DirectoryEntry> entries, co_await read_page());
       if (entries.empty()) co_return add_path_to_error(path_, result);
       if (needs_attributes) {
-        if (auto completed = co_await complete_attributes(client, entries); !completed)
+        if (auto completed =
+                co_await complete_attributes(client, directory.attributes.handle.inode_id, entries);
+            !completed)
           result = std::move(completed);
       }
       for (const DirectoryEntry& entry : entries) print_entry(entry);

@@ -53,7 +53,7 @@ Task<Result<InodeId>> ClusterDestination::replace_entry(const DestinationEntry& 
         add_path_to_error(entry.path, co_await client_.remove_file(entry.directory_id, name)));
     QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
     inode = co_await create(name);
-  } else if (has_error(inode, ErrorCode::kAlreadyExists)) {
+  } else if (has_error(inode, ErrorCode::kAlreadyExists) && !options_.creates_exclusively) {
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, check_temporary_entries_allowed(client_)));
     name = fmt::format(".quorumfs-put-{:016x}", client_.get_runtime().get_random());
     inode = co_await create(name);
@@ -229,7 +229,7 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
   QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   Result<FileAttributes> directory = co_await client_.create_directory(
       entry.directory_id, entry.name, make_inode_template(metadata, options_.default_inode));
-  if (has_error(directory, ErrorCode::kAlreadyExists)) {
+  if (has_error(directory, ErrorCode::kAlreadyExists) && !options_.creates_exclusively) {
     directory = co_await client_.look_up_entry(entry.directory_id, entry.name);
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, directory));

@@ -20,6 +20,8 @@ struct ClusterDestinationOptions {
   // If false, copies inherit `is_buffered`, `is_write_once` and `allows_unlinked_writes` from their
   // directory.
   bool preserves_flags = false;
+  // An existing entry gives kAlreadyExists.
+  bool creates_exclusively = false;
   // An existing file stays if it has the size and mtime of its source.
   bool keeps_equal_files = false;
   // An existing entry is removed first, so that a killed process leaves no temporary entry.

@@ -24,6 +24,7 @@ Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapsho
 
   SnapshotSource source(client, snapshot);
   ClusterDestination destination(client, {.preserves_flags = true,
+                                          .creates_exclusively = !request.is_resumed,
                                           .keeps_equal_files = request.is_resumed,
                                           .replaces_in_place = request.is_resumed,
                                           .removes_other_attributes = true});
@@ -56,10 +57,12 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
                          is_interrupted ? "; the resume option continues its unfinished restore"
                                         : ", and is no unfinished restore of this snapshot");
   }
+  request.is_resumed = request.is_resumed && is_interrupted;
   QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holder));
   const Result<void> copied =
       co_await copy_tree(client, walk, {volume_id, record.snapshot_id()}, request, entry);
-  if (!walk.get_result(copied)) {
+  // With kAlreadyExists, the destination is another client's.
+  if (!walk.get_result(copied) && !has_error(copied, ErrorCode::kAlreadyExists)) {
     const auto partial_copy = co_await client.look_up_entry(entry.directory_id, entry.name);
     if (!has_error(partial_copy, ErrorCode::kNotFound)) co_return copied;
   }

@@ -157,9 +157,10 @@ Task<Result<void>> check_snapshot_namespaces(GroupClient& group_client, VolumeId
     if (result) report.snapshot_count += snapshots.size();
     if (!has_error(result, ErrorCode::kFileGone)) co_return result;
     if (attempt_count >= kMinAttemptCount && runtime.get_time() >= deadline) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "the snapshots of volume_id={} are not checked: {}", volume_id,
-                           result.error().message);
+      report.add_problem("unreadable_snapshot", std::to_string(volume_id),
+                         fmt::format("the snapshots of volume_id={} are not checked: {}", volume_id,
+                                     result.error().message));
+      co_return {};
     }
     co_await runtime.sleep_for(kRetryDelay);
   }

@@ -89,6 +89,8 @@ def test_entries_of_lost_inodes_can_be_removed(cluster):
     problems = cluster.get_report("fsck", check=False)["problems"]
     assert [problem["kind"] for problem in problems] == ["dangling_entry"] * 2
     assert "does not exist; run" in cluster.run_command("stat", "/removed", check=False).stderr
+    for arguments in [("ls", "-l", "/"), ("buffering", "-r", "on", "/")]:
+        assert cluster.run_command(*arguments, check=False).returncode == 1
     cluster.run_command("rm", "-r", "/removed", "/replaced")
     cluster.run_command("mkdir", "/replaced")
     check_snapshots_and_mirrors(cluster)

@@ -1,6 +1,8 @@
 #include "admin/upgrade.h"
+#include "client/snapshots/snapshot_restore.h"
 #include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
+#include "io/runtime/concurrent_loop.h"
 #include "simulation/volumes/volume_fixture.h"
 
 namespace quorumfs {
@@ -299,6 +301,23 @@ TEST_F(VolumeTest, DeletionOfADeepTreeEndsOnASlowNetwork) {
   ASSERT_TRUE(is_ok(delete_recursively("/deep")));
   // Simulated time, which allows each level 40 network delays.
   EXPECT_LT((client->get_runtime().get_time() - start_time) / 10ms, 150 * 40);
+}
+
+TEST_F(VolumeTest, OneOfConcurrentRestoresToOnePathSucceeds) {
+  add_directories("/shot");
+  add_file("/frame");
+  get_value(run_task(create_snapshot(*client, kRootVolumeId, "monday")));
+  for (const std::string path : {"/shot", "/frame"}) {
+    TreeWalk walk(client->get_runtime());
+    int success_count = 0;
+    const RestoreRequest request{.source_path = path, .destination_path = path + ".copy"};
+    run_task(run_concurrently(2, [&](size_t) -> Task<void> {
+      if (co_await restore_from_snapshot(*client, walk, kRootVolumeId, "monday", request))
+        ++success_count;
+    }));
+    EXPECT_EQ(success_count, 1) << path;
+  }
+  EXPECT_TRUE(is_ok(run_task(delete_snapshot(*client, kRootVolumeId, "monday"))));
 }
 
 class UnfinalizedVolumeTest : public VolumeFixture {
