@@ -23,3 +23,6 @@ The `mmap` then returns, and a repetition of the write succeeds. The check of a 
 A model testing the fix showed this hang in 3 of 3 runs. It has no test: one in Python never hit the race, and one in C++ did not end within 80 s in 4 of 4 runs, for an unknown reason. In 2 of 6 runs, writes to other files got `EINTR` too, because the detection does not know which file is being mapped.
 
 **Tests.** `test_mmap_during_large_overwrites_of_its_process_returns` in `tests/cluster/test_mappings_beside_calls.py`. `test_mmap_interrupts_no_overwrite_of_its_process` is expected to fail.
+
+**Serial overwrites were measured again,** by mapping the file, which has the same effect in the kernel. Sixteen threads made 48 overwrites on disks of 200 ms. In one run, 38 were refused instead of 20.
+That would turn a rare hang into refused writes whenever disks are slow, so the hang stays a known issue.

@@ -7,11 +7,17 @@
 **Cause.** The mount never learns of the call: with `-o debug` on Linux 7.3, `syncfs` produced no request. `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, and in 6.12 only virtiofs sets it.
 So the call can be neither served nor refused.
 
-**Options, none of them built.**
+**Attempts,** on Linux 7.3, with a file system of 15 lines on libfuse.
 
-- `FUSE_HAS_SYNCFS` lets a privileged mount ask for the request. It belongs to protocol 7.47, and Linux 7.3 offers 7.46, so it could not be tested. It is the fix for later kernels. libfuse 3.14 does not dispatch the request.
-- Keep a dirty page of a hidden file while writes are buffered, and delay its page write. Newer kernels mark FUSE with `SB_I_NO_DATA_INTEGRITY`, so `sync_inodes_sb` does not wait for it.
-- Fail a page write of such a file after a loss, which sets the error that `syncfs` reports. It would not make the call wait, so a `syncfs` before the loss would still succeed.
-- Mount as `fuseblk`, for which newer kernels send the request. That needs root and a block device per mount, and does nothing on Debian 12's kernels.
+| Option | Result |
+|---|---|
+| Keep a dirty page of a hidden file, and delay its page write | Failed. With a delay of 300 ms, `syncfs` returned 0 within 22 ms in 10 of 10 calls. FUSE has `SB_I_NO_DATA_INTEGRITY`, so `sync_inodes_sb` does not wait |
+| Fail that page write after a loss | Failed. The `syncfs` that started the write returned 0 in 20 of 20 calls. Only the next call got the error, and the one after it did not |
+| Mount as `fuseblk` on a loop device | The request arrives. Not adopted, see below |
+| `FUSE_HAS_SYNCFS` | The mount asks for it, and answers the request. It belongs to protocol 7.47, and Linux 7.3 offers 7.46, so that is untested |
 
-**Test.** `test_syncfs_reports_a_dropped_buffered_write` in `tests/cluster/test_kernel_limits.py`, which is expected to fail.
+`fuseblk` is the fix that is left to try. Buffered and write-once trees are on any mount, so every mount would need root and a loop device, which containers lack.
+Its type would become `fuseblk.quorumfs`, which breaks `findmnt` and `updatedb` rules, and a takeover cannot change it. The last unmount also waits for a DESTROY request.
+By reading, that deadlocks the mount: its loop closes the last reference when it removes a `MountClone`, and so does a killed process.
+
+**Test.** `test_syncfs_reports_a_dropped_buffered_write` in `tests/cluster/mount/test_kernel_limits.py`, which is expected to fail.

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxRunCount = 9;
 // On a slow link, more could not be committed within the deadline of a flush.
 constexpr size_t kMaxBytesOnSlowLink = 2 * WriteSizer::kMinPartLength;
+// A shorter run takes little of a link.
+constexpr size_t kMinLargeRunBytes = WriteSizer::kMinPartLength / 4;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 // See enable_commit_delay(), and journal/decisions/immutable-trees.md.
@@ -22,12 +24,14 @@ constexpr size_t kMinUndelayedBytes = 1 << 20;
 }  // namespace
 
 WriteBuffer::WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory,
-                         FileHandle handle, ResultHandler result_handler)
+                         FileHandle handle, ResultHandler result_handler,
+                         std::shared_ptr<RefusedCommits> refused_commits)
     : client_(client),
       options_(options),
       memory_(memory),
       handle_(handle),
       result_handler_(std::move(result_handler)),
+      refused_commits_(std::move(refused_commits)),
       scope_(client.get_runtime()) {}
 
 void WriteBuffer::Run::append_data(Buffer data) {
@@ -137,8 +141,18 @@ Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
                          "the buffered writes were not committed within {} s of fsync or close",
                          kWriteRetryTimeout / 1s);
   }
+  const bool is_large = run.length >= kMinLargeRunBytes;
+  if (is_large && !run.is_sealed) {
+    // The refusals can concern another partition, so most of the time is left for the attempts.
+    const TimePoint now = runtime.get_time();
+    co_await refused_commits_->wait_for_entries(
+        now + std::min<Duration>(kWriteRetryTimeout, run.flush_deadline - now) / 3);
+  }
   const Deadline retry_deadline = options_.get_retry_deadline(runtime.get_time());
+  std::optional<RefusedCommits::Entry> refusal;
   const auto should_retry = [&](const Error& error) {
+    if (is_large && error.code == ErrorCode::kOverloaded && !refusal)
+      refusal.emplace(*refused_commits_);
     return is_definite_refusal(error) &&
            runtime.get_time() < std::min(retry_deadline, run.flush_deadline);
   };

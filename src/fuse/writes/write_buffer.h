@@ -6,6 +6,7 @@
 
 #include "client/client.h"
 #include "fuse/mount_options.h"
+#include "fuse/writes/refused_commits.h"
 #include "fuse/writes/write_sizer.h"
 #include "io/runtime/task_scope.h"
 
@@ -22,7 +23,8 @@ class WriteBuffer {
   // `memory` has one unit per byte that the mount's buffers may hold. `result_handler` gets the
   // result of each commit.
   WriteBuffer(Client& client, const MountOptions& options, Semaphore& memory, FileHandle handle,
-              ResultHandler result_handler);
+              ResultHandler result_handler,
+              std::shared_ptr<RefusedCommits> refused_commits = std::make_shared<RefusedCommits>());
 
   // Waits while the limits on memory are reached. Errors: that of an earlier write.
   Task<Result<void>> add_write(uint64_t offset, Buffer data, SetIdBits set_id_bits);
@@ -86,6 +88,7 @@ class WriteBuffer {
   Semaphore& memory_;
   const FileHandle handle_;
   const ResultHandler result_handler_;
+  const std::shared_ptr<RefusedCommits> refused_commits_;
   // The first is being committed.
   std::list<Run> runs_;
   WriteSizer sizer_{client_.get_runtime()};

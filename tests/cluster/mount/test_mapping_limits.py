@@ -1,6 +1,8 @@
 """Known issues of shared mappings, where the kernel acts without a request."""
 
+import contextlib
 import ctypes
+import errno
 import mmap
 import os
 import threading
@@ -16,8 +18,10 @@ from mount_support import (
     FORK_CONTEXT, add_mount, join_processes, open_descriptor, pause_mount, start_process,
 )
 from mount_variants import repeat_with_scheduling_delays
+from test_file_watches import read_with_sendfile, write_until_acknowledged
+from test_kernel_cache_limits import get_errno
 from test_mappings_beside_calls import clear_range
-from test_page_writes import map_file, pytestmark  # noqa: F401
+from test_page_writes import PAUSED_NODES, map_file, pytestmark  # noqa: F401
 
 MNT_FORCE = 1
 
@@ -131,3 +135,34 @@ def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
         assert not process.is_alive(), "SIGKILL did not end the deadlock"
         join_processes(reader)
     check_known_issue(has_returned, "pwrite and mmap did not return")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the order of the store is unknown")
+def test_store_of_a_paused_mount_survives_a_write_to_other_bytes(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    local, remote = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"..")
+    with contextlib.suppress(OSError), map_file(local) as (_, mapping), \
+            open_descriptor(remote, os.O_WRONLY) as writer:
+        mapping[1:] = b"a"
+        with pause_mount(cluster.get_pid(0, "client")):
+            write_until_acknowledged(writer, b"b")
+    assert remote.read_bytes() in (b"b.", b"ba")
+    check_known_issue(remote.read_bytes() == b"ba", "the store was discarded")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a dirty page stays until written")
+def test_sendfile_of_a_dirty_page_returns_an_acknowledged_change(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    local, remote = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"old")
+    descriptor = os.open(local, os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping, open_descriptor(remote, os.O_WRONLY) as writer:
+        mapping[:1] = b"O"
+        # A hole punch needs no shards, but the page write does.
+        cluster.pause_nodes(PAUSED_NODES)
+        wait_until(lambda: get_errno(clear_range, writer, 1, 2) == 0)
+        data = read_with_sendfile(descriptor)
+        cluster.resume_nodes(PAUSED_NODES)
+    assert get_errno(os.close, descriptor) in (0, errno.EIO)
+    check_known_issue(data is None or data[1:] == bytes(2), f"sendfile returned {data!r}")

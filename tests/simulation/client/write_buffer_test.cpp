@@ -126,6 +126,27 @@ TEST_F(WriteBufferTest, RunsStayShortOnALinkThatIsTooSlowForAStripe) {
   EXPECT_TRUE(is_ok(flush_writes()));
 }
 
+TEST_F(WriteBufferTest, ConcurrentFramesAreStoredOnASlowLink) {
+  constexpr int kFrameCount = 4;
+  constexpr uint64_t kFrameBytes = 8 << 20;
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 30e6 / 8});
+  const auto refused_commits = std::make_shared<RefusedCommits>();
+  const auto write_frame = [&](uint64_t offset) -> Task<Result<void>> {
+    WriteBuffer frame(
+        *first, options, memory, file, [](const Result<WriteResult>&) {}, refused_commits);
+    const Buffer block = Buffer::copy_from(std::string(128 << 10, 'f'));
+    for (uint64_t position = 0; position < kFrameBytes; position += block.size()) {
+      QFS_CO_RETURN_IF_ERROR(co_await frame.add_write(offset + position, block, SetIdBits::kKeep));
+    }
+    co_return co_await frame.flush_writes();
+  };
+  std::vector<Task<Result<void>>> writes;
+  writes.reserve(kFrameCount);
+  for (int i = 0; i < kFrameCount; ++i) writes.push_back(write_frame(i * kFrameBytes));
+  for (const Result<void>& result : run(*first, run_all(std::move(writes))))
+    EXPECT_TRUE(is_ok(result));
+}
+
 TEST_F(WriteBufferTest, AppendWithAnUnknownOutcomeIsNotRepeated) {
   add_append("a");
   ASSERT_TRUE(is_ok(flush_writes()));
