@@ -16,7 +16,7 @@ Creations and each single removal verify the lock. The [comparison](one-entry-st
 
 ## Tests
 
-`test_paused_run_creates_no_directory_after_its_successor`, `test_run_corrects_every_change_of_the_target`, `test_every_run_names_each_entry_that_the_target_lacks`, `test_successful_run_updates_a_recovered_target`
+`CopyThatHasLostItsLockCreatesNoDirectory`, `test_paused_run_creates_no_directory_after_its_successor` (a race, which 0.6.0 can pass), `test_run_corrects_every_change_of_the_target`, `test_every_run_names_each_entry_that_the_target_lacks`, `test_successful_run_updates_a_recovered_target`
 
 ## Cost
 

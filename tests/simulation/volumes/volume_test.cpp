@@ -1,4 +1,5 @@
 #include "admin/upgrade.h"
+#include "client/copy/cluster_destination.h"
 #include "client/snapshots/snapshot_restore.h"
 #include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
@@ -318,6 +319,16 @@ TEST_F(VolumeTest, OneOfConcurrentRestoresToOnePathSucceeds) {
     EXPECT_EQ(success_count, 1) << path;
   }
   EXPECT_TRUE(is_ok(run_task(delete_snapshot(*client, kRootVolumeId, "monday"))));
+}
+
+TEST_F(VolumeTest, CopyThatHasLostItsLockCreatesNoDirectory) {
+  const auto refuse_change = []() -> Task<Result<void>> {
+    co_return make_error(ErrorCode::kLockLost, "the lock has expired");
+  };
+  ClusterDestination destination(*client, {.authorize_change = refuse_change});
+  EXPECT_TRUE(is_error(run_task(destination.create_directory({"/shot", kRootInodeId, "shot"}, {})),
+                       ErrorCode::kLockLost));
+  EXPECT_TRUE(is_error(run_task(resolve_path(*client, "/shot")), ErrorCode::kNotFound));
 }
 
 class UnfinalizedVolumeTest : public VolumeFixture {
