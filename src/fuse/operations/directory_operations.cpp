@@ -70,6 +70,29 @@ Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
   co_return Result<void>{};
 }
 
+bool lacks_attributes(const OpenDirectory::Entry& entry) {
+  return !entry.attributes && entry.name != "." && entry.name != "..";
+}
+
+// Advances `index` to an entry that has attributes or needs none. Pages lack those of the inodes in
+// other partitions.
+Task<Result<void>> load_entry_with_attributes(MountContext& context, InodeId directory_id,
+                                              OpenDirectory& directory, size_t& index) {
+  for (;; ++index) {
+    QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, directory, index,
+                                                 Listing::kNamesAndAttributes));
+    if (index >= directory.entries.size() || !lacks_attributes(directory.entries[index]))
+      co_return {};
+    OpenDirectory::Entry& entry = directory.entries[index];
+    Result<FileAttributes> attributes =
+        co_await context.client.look_up_entry(directory_id, entry.name);
+    if (has_error(attributes, ErrorCode::kNotFound)) continue;
+    QFS_CO_RETURN_IF_ERROR(attributes);
+    entry.attributes = std::make_unique<FileAttributes>(std::move(*attributes));
+    co_return {};
+  }
+}
+
 // Attributes of a file with buffered writes would lack those. Only a lookup can choose the node id
 // of an inode that another client has renamed.
 bool has_usable_attributes(const MountContext& context, const OpenDirectory::Entry& entry,
@@ -88,12 +111,20 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
   QFS_CO_ASSIGN_OR_RETURN(size_t index, seek_to_offset(context, directory_id, *directory, offset));
   // The client may have evicted the flag, and would then take an unpublished directory for empty.
   find_published_tree_cache(context, *context.nodes.get_node(node_id));
+  const pid_t thread_id = request.get_caller().pid;
+  const bool keeps_attributes = context.nfs_gateway.is_server_thread(thread_id);
+  if (keeps_attributes) {
+    directory->server_thread_and_node_ids = {thread_id, node_id};
+    QFS_CO_RETURN_IF_ERROR(
+        co_await load_entry_with_attributes(context, directory_id, *directory, index));
+  }
   QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index, kListing));
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
   size_t used_size = 0;
   for (; index < directory->entries.size(); ++index) {
     OpenDirectory::Entry& entry = directory->entries[index];
+    if (keeps_attributes && lacks_attributes(entry)) break;
     fuse_entry_param parameters{};
     parameters.attr.st_ino = entry.inode_id;
     parameters.attr.st_mode = entry.file_type;
@@ -116,7 +147,7 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
       parameters =
           make_entry_parameters(context, {node.node_id}, *entry.attributes, directory->fetch_time);
     }
-    entry.attributes.reset();
+    if (!keeps_attributes) entry.attributes.reset();
     used_size += add_entry(entry_size);
   }
   fuse_reply_buf(raw_request, buffer.data(), used_size);
@@ -124,6 +155,22 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
 }
 
 }  // namespace
+
+std::optional<std::pair<FileAttributes, TimePoint>> find_listed_entry(const MountContext& context,
+                                                                      pid_t thread_id,
+                                                                      fuse_ino_t parent_id,
+                                                                      std::string_view name) {
+  if (!context.nfs_gateway.is_active()) return std::nullopt;
+  for (const auto& [open_handle, directory] : context.open_directories) {
+    if (directory->server_thread_and_node_ids != std::pair(thread_id, parent_id)) continue;
+    const auto entry = std::ranges::find(directory->entries, name, &OpenDirectory::Entry::name);
+    if (entry == directory->entries.end() || !entry->attributes) continue;
+    FileAttributes attributes = *entry->attributes;
+    attributes.lease_expiry = {};
+    return std::pair(std::move(attributes), directory->fetch_time);
+  }
+  return std::nullopt;
+}
 
 void register_directory_operations(fuse_lowlevel_ops& operations) {
   operations.opendir = handle_opendir;

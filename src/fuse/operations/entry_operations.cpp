@@ -114,7 +114,7 @@ Task<bool> precedes_exclusive_creation(KernelRequest& request, fuse_ino_t parent
 
 KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
-  const TimePoint request_time = context.get_time();
+  TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
   // If the lookup of a repeated open fails, no truncation follows.
   decltype(context.stale_opens)::node_type stale_open;
@@ -126,6 +126,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     co_return send_entry(request, {});
   }
   Result<PublishedEntry> fetched = co_await fetch_entry(context, parent, name);
+  if (has_error(fetched, ErrorCode::kNotFound)) {
+    if (auto listed = find_listed_entry(context, request.get_caller().pid, parent, name)) {
+      fetched = PublishedEntry{.attributes = std::move(listed->first)};
+      request_time = listed->second;
+    }
+  }
   if (fetched ? !fetched->attributes : fetched.error().code == ErrorCode::kNotFound) {
     context.node_selector.record_absent_entry(request.get_caller().pid, {parent, name},
                                               context.get_time());

@@ -12,6 +12,9 @@
 namespace quorumfs {
 namespace {
 
+// No caller has this session.
+constexpr uint32_t kNoProcessSessionId = UINT32_MAX;
+
 constexpr Duration kConflictWaitDuration = 300ms;
 constexpr Duration kReleaseTimeout = 1s;
 
@@ -135,7 +138,10 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     claim = context.client.claim_file(node->handle);
   }
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
-  lock.process_session_id = get_process_session_id(request.get_caller().pid);
+  // Ganesha holds the locks of all workstations, so the loss of one fences only its own file.
+  lock.process_session_id = context.nfs_gateway.is_server_thread(request.get_caller().pid)
+                                ? kNoProcessSessionId
+                                : get_process_session_id(request.get_caller().pid);
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
   if (node->mapping.may_have_cached_pages) {

@@ -60,7 +60,10 @@ void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
   }
   const FileAttributes& attributes = node->kernel_attributes.get_latest();
-  if (is_readable(file.flags) || attributes.allows_unlinked_writes || attributes.link_count == 0) {
+  // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.
+  const bool keeps_deleted_file =
+      is_readable(file.flags) && !context.nfs_gateway.is_server_thread(request.get_caller().pid);
+  if (keeps_deleted_file || attributes.allows_unlinked_writes || attributes.link_count == 0) {
     open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) {

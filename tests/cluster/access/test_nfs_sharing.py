@@ -1,0 +1,107 @@
+"""Workstations share the gateway's one process with each other, and files with other clients."""
+
+import ctypes
+import errno
+import fcntl
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
+from mount_support import expect_errno, open_descriptor, pause_mount
+from nfs_support import REQUIRES_GANESHA, add_gateway
+
+pytestmark = REQUIRES_GANESHA
+
+NFS4_F_TLOCK = 1
+
+
+@pytest.fixture
+def gateway(shared_cluster, tmp_path):
+    with add_gateway(shared_cluster, tmp_path) as gateway:
+        yield gateway
+
+
+@pytest.fixture
+def directory(shared_directories):
+    shared_directories[0].chmod(0o777)
+    return shared_directories[0]
+
+
+def try_lock(descriptor):
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def test_lost_lock_fences_only_its_file(gateway, directory):
+    holder, writer = gateway.connect_client(5001, version=4), gateway.connect_client(5002)
+    (directory / "locked").touch()
+    (directory / "locked").chmod(0o666)
+    locked_file = holder.open_file(f"/{directory.name}/locked", os.O_RDWR)
+    holder.call_function("lockf", locked_file, NFS4_F_TLOCK, ctypes.c_uint64(1))
+    with open_descriptor(directory / "locked", os.O_RDWR) as descriptor:
+        assert not try_lock(descriptor)
+        with pause_mount(gateway.mount_pid):
+            wait_until(lambda: try_lock(descriptor))
+        writer.write_bytes(writer.create_file(f"/{directory.name}/other"), 0, b"data")
+        with pytest.raises(OSError):
+            holder.write_bytes(locked_file, 0, b"late")
+    assert [(directory / name).read_bytes() for name in ("locked", "other")] == [b"", b"data"]
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_listing_succeeds_during_deletions(gateway, directory, version):
+    kept_names = {f"{index:03}" for index in range(0, 400, 2)}
+    removed_paths = [directory / f"{index * 74 % 400 + 1:03}" for index in range(200)]
+    for name in kept_names:
+        (directory / name).touch()
+    client = gateway.connect_client(5001, version=version)
+    for create, remove in [(os.mknod, os.unlink), (os.mkdir, os.rmdir)]:
+        for path in removed_paths:
+            create(path)
+        with ThreadPoolExecutor(1) as executor:
+            removal = executor.submit(lambda: [remove(path) for path in removed_paths])
+            while not removal.done():
+                assert client.list_directory(f"/{directory.name}") >= kept_names
+            removal.result()
+        assert client.list_directory(f"/{directory.name}") == kept_names
+        with expect_errno(errno.ENOENT):
+            client.open_file(f"/{directory.name}/001", os.O_RDONLY)
+
+
+def test_file_that_was_read_is_freed_after_its_deletion(gateway, directory):
+    def is_freed():
+        try:
+            os.fstat(descriptor)
+        except OSError as error:
+            return error.errno == errno.ESTALE
+        return False
+
+    (directory / "file").write_bytes(b"contents")
+    assert gateway.connect_client(5001).read_file(f"/{directory.name}/file") == b"contents"
+    # A write-only descriptor does not keep the file.
+    with open_descriptor(directory / "file", os.O_WRONLY) as descriptor:
+        (directory / "file").unlink()
+        wait_until(is_freed)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="nfs-failover-loses-locks")
+def test_lock_of_a_workstation_outlasts_the_delay_of_a_failover(gateway, directory):
+    holder = gateway.connect_client(5001, version=4)
+    (directory / "file").touch()
+    (directory / "file").chmod(0o666)
+    holder.call_function("lockf", holder.open_file(f"/{directory.name}/file", os.O_RDWR),
+                         NFS4_F_TLOCK, ctypes.c_uint64(1))
+    with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
+        assert not try_lock(descriptor)
+        with pause_mount(gateway.mount_pid):
+            # An NFS 4 client has 90 s to reclaim its locks.
+            deadline = time.monotonic() + 90
+            wait_until(lambda: try_lock(descriptor) or time.monotonic() > deadline, timeout=120)
+            check_known_issue(not try_lock(descriptor), "another client has taken the lock")
