@@ -7,6 +7,7 @@ import struct
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from mount_support import expect_errno, open_descriptor
 from mount_variants import mount_directory
 
@@ -46,6 +47,18 @@ def test_listing_returns_each_name_once_during_changes(
             elif name in names:
                 os.mknod(remote / f"a{name}")
         assert read_entry(first_descriptor, offset) is None
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="nfs-failover-ends-listings")
+def test_listing_continues_on_another_mount(shared_directories):
+    with open_descriptor(shared_directories[0], os.O_RDONLY) as first, \
+            open_descriptor(shared_directories[1], os.O_RDONLY) as second:
+        _, offset = read_entry(first, 0)
+        try:
+            assert read_entry(second, offset)[0] == ".."
+        except OSError as error:
+            check_known_issue(error.errno != errno.EINVAL, "the second mount refuses the offset")
+            raise
 
 
 def test_offset_of_another_directory_is_refused(shared_directories):
