@@ -257,6 +257,8 @@ Task<void> ReplicaSet::follow_cluster_map() {
         if (is_member) start_empty_replica(group.group_id(), 0);
       } else if (!is_member && map->version() > found->second->get_descriptor().map_version()) {
         if (!co_await delete_replica(group.group_id())) co_return;
+        // A newer map may have added this node to the remaining groups again.
+        if (map != cluster_view.get_map()) break;
       }
     }
     if (map == cluster_view.get_map()) co_await cluster_view.get_change_queue().wait();

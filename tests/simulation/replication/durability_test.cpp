@@ -264,6 +264,23 @@ TEST_F(DurabilityTest, OldClusterMapDoesNotDeleteReplica) {
   EXPECT_EQ(cluster_.get_status(10).role(), "follower");
 }
 
+TEST(ReplicaDeletionTest, MapThatIsReplacedDuringADeletionDeletesNoFurtherReplica) {
+  ReplicatedCluster cluster(/*seed=*/1, /*group_count=*/2);
+  constexpr NodeId kNodeId = 9;
+  GroupHost& host = cluster.get_process(kNodeId).group_host;
+  const std::weak_ptr<Replica> replica = host.find_replica(1);
+  cluster.get_host(kNodeId).get_disk().set_hung(true);
+  for (const GroupId group_id : {0, 1}) cluster.set_members(group_id, {1, 2, 3, 4, 5, 6, 7, 8});
+  cluster.simulator.run_for(1s);
+  cluster.set_members(1, {1, 2, 3, 4, 5, 6, 7, 8, kNodeId});
+  cluster.simulator.run_for(1s);
+  cluster.get_host(kNodeId).get_disk().set_hung(false);
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(host.find_replica(0), nullptr);
+  ASSERT_FALSE(replica.expired());
+  EXPECT_EQ(host.find_replica(1), replica.lock());
+}
+
 TEST_F(DurabilityTest, VoterIsNotRemovedIfThatWouldCostTheQuorum) {
   const std::vector<NodeId> followers = cluster_.get_followers();
   for (int i = 0; i < 4; ++i) cluster_.crash_node(followers[i]);
