@@ -8,6 +8,7 @@
 
 **Fix.** The request starts the registration, and then reads the inodes in time slices, one request at a time. Acknowledgements no longer queue behind it.
 The generic prefetch was rejected: it runs before the handler, so a cold mount would [miss the registration period](long-registration-misses-changes.md).
+A first version ended each slice as soon as other work waited. By reading, a busy leader would then never finish a batch, even a cached one.
 
 **Cost.** A registration reads each inode twice, the second time from the cache.
 

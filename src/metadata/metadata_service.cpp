@@ -145,16 +145,18 @@ Task<Result<proto::UpdateClaimsResponse>> handle_update_claims(Replica& replica,
                                                                   request_context.deadline);
 }
 
-// Reads the inodes of `request` into the cache, one at a time between the partition's other work. A
-// new leader has read none of the files that its clients register again.
+// Reads the inodes of `request` into the cache, in time slices. Requests that need several slices
+// run one at a time, as do those of `is_repeated` registrations, whose files a new leader has not
+// read.
 Task<Result<void>> load_watched_files(PartitionService& partition,
-                                      const proto::UpdateSessionRequest& request,
+                                      const proto::UpdateSessionRequest& request, bool is_repeated,
                                       std::shared_ptr<Semaphore> mutex, Deadline deadline) {
   Runtime& runtime = partition.get_runtime();
   std::optional<Semaphore::Permit> permit;
-  TimeSlice slice(runtime);
+  // A TimeSlice also ends for waiting work, so a busy leader would never finish a cached batch.
+  TimePoint slice_end_time = runtime.get_time() + (is_repeated ? 0s : TimeSlice::kDefaultDuration);
   for (const proto::WatchedFile& file : request.added_files()) {
-    if (slice.has_ended()) {
+    if (runtime.get_time() >= slice_end_time) {
       if (!permit) permit = co_await mutex->acquire(1, deadline);
       co_await runtime.yield();
       if (!permit || runtime.get_time() >= deadline) {
@@ -162,7 +164,7 @@ Task<Result<void>> load_watched_files(PartitionService& partition,
                              "the inodes of {} watches were not read by the deadline",
                              request.added_files_size());
       }
-      slice.renew();
+      slice_end_time = runtime.get_time() + TimeSlice::kDefaultDuration;
     }
     proto::InodeRecord buffer;
     std::ignore = find_readable_inode(partition.get_tables(), decode_watched_file(file), buffer);
@@ -196,8 +198,9 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     leader->get_sessions().update_session(request, connection_id);
     FileWatchTable& table = leader->get_file_watch_table();
     table.start_registration(request.client_id());
-    QFS_CO_RETURN_IF_ERROR(co_await load_watched_files(partition, request, table.get_load_mutex(),
-                                                       request_context.deadline));
+    const bool is_repeated = table.get_recorder().is_registering(request.client_id());
+    QFS_CO_RETURN_IF_ERROR(co_await load_watched_files(
+        partition, request, is_repeated, table.get_load_mutex(), request_context.deadline));
   }
   proto::UpdateSessionResponse response;
   while (PartitionLeader* leader = partition.find_leader()) {

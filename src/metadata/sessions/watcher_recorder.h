@@ -46,6 +46,9 @@ class WatcherRecorder {
   // The client has a session with this leader.
   void start_registration(uint64_t client_id);
   void finish_registration(uint64_t client_id);
+  bool is_registering(uint64_t client_id) const {
+    return registering_client_ids_.contains(client_id);
+  }
   // Returns the clients with an unfinished registration that may have watched the file.
   std::vector<uint64_t> list_registering_clients(FileHandle handle) const;
 
