@@ -3,6 +3,7 @@
 
 #include "client/attribute_conversion.h"
 #include "client/client_components.h"
+#include "client/entry_requests.h"
 #include "common/posix_acl.h"
 
 namespace quorumfs {
@@ -62,15 +63,6 @@ proto::MutationRequest make_create_request(InodeId directory_id, std::string nam
   create.set_gid(inode.gid);
   create.set_device(inode.device_number);
   create.set_clears_set_id_bits(inode.clears_set_id_bits);
-  return request;
-}
-
-proto::MutationRequest make_remove_request(InodeId directory_id, std::string name,
-                                           bool is_directory) {
-  proto::MutationRequest request;
-  request.mutable_remove_entry()->set_directory_id(directory_id);
-  request.mutable_remove_entry()->set_name(std::move(name));
-  request.mutable_remove_entry()->set_is_directory(is_directory);
   return request;
 }
 
@@ -204,14 +196,8 @@ Task<Result<void>> Client::remove_directory(InodeId directory_id, std::string na
 Task<Result<void>> Client::rename_entry(InodeId old_directory_id, std::string old_name,
                                         InodeId new_directory_id, std::string new_name,
                                         RenameMode mode) {
-  proto::MutationRequest request;
-  proto::RenameEntry& rename = *request.mutable_rename_entry();
-  rename.set_source_directory_id(old_directory_id);
-  rename.set_source_name(std::move(old_name));
-  rename.set_target_directory_id(new_directory_id);
-  rename.set_target_name(std::move(new_name));
-  rename.set_must_not_replace(mode == RenameMode::kNoReplace);
-  return discard_response(components_->apply_mutation(std::move(request)));
+  return discard_response(components_->apply_mutation(make_rename_request(
+      old_directory_id, std::move(old_name), new_directory_id, std::move(new_name), mode)));
 }
 
 Task<Result<FileAttributes>> Client::set_attributes(FileHandle handle, AttributeChanges changes) {
