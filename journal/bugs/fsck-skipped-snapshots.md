@@ -16,7 +16,7 @@ It repeats the walk for up to 60 s, and then reports `unreadable_snapshot`. A fi
 
 ## Tests
 
-`test_recovery_marks_the_snapshots_that_it_undoes`
+`PreservedRowWithoutASnapshotIsFound`, and `test_recovery_marks_the_snapshots_that_it_undoes` as a race
 
 ## Cost
 

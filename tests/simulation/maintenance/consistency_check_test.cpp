@@ -99,7 +99,9 @@ TEST_F(SnapshotCheckTest, PreservedRowWithoutAnIndexRowIsFound) {
 
 TEST_F(SnapshotCheckTest, PreservedRowWithoutASnapshotIsFound) {
   erase_records(get_partition_id(), keys::get_tag_begin(keys::kSnapshotStateTag));
-  EXPECT_THAT(find_problem_kinds(), testing::Contains("leaked_snapshot_row").Times(3));
+  const auto kinds = find_problem_kinds();
+  EXPECT_THAT(kinds, testing::Contains("leaked_snapshot_row").Times(3));
+  EXPECT_THAT(kinds, testing::Contains("unreadable_snapshot"));
 }
 
 TEST_F(ConsistencyCheckTest, InodeWithoutAnEntryIsFound) {
