@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -208,18 +209,23 @@ uint64_t get_segment_byte_limit(const proto::ClusterMap& map) {
   constexpr uint64_t kCompactionCapacityPercent = 4;
   constexpr uint64_t kMinConcurrentCompactionCount = 4;
   constexpr uint64_t kMinLimit = 128 << 10;
-  uint64_t total_capacity = 0;
-  uint64_t node_count = 0;
+  std::vector<uint64_t> capacities;
   for (const proto::NodeRecord& node : map.nodes()) {
-    total_capacity += node.capacity_bytes();
-    node_count += node.capacity_bytes() > 0 ? 1 : 0;
+    if (node.capacity_bytes() > 0) capacities.push_back(node.capacity_bytes());
   }
+  const uint64_t node_count = capacities.size();
   if (node_count == 0) return kMaxFragmentLength * kDataShardCount;
+  // Every segment has a fragment on a node that is no larger than the 14th largest.
+  const auto needed =
+      capacities.begin() + std::min<ptrdiff_t>(std::ssize(capacities), kShardCount) - 1;
+  std::ranges::nth_element(capacities, needed, std::greater());
+  const uint64_t capacity_bytes =
+      std::min(*needed, std::reduce(capacities.begin(), capacities.end()) / node_count);
   // The partitions whose compaction writes to one node, on average.
   const uint64_t concurrent_count = std::max(
       kMinConcurrentCompactionCount, uint64_t{map.partition_count()} * kShardCount / node_count);
   const uint64_t fragment_bytes =
-      total_capacity / node_count * kCompactionCapacityPercent / 100 / concurrent_count;
+      capacity_bytes * kCompactionCapacityPercent / 100 / concurrent_count;
   return std::max(kMinLimit, fragment_bytes * kDataShardCount);
 }
 

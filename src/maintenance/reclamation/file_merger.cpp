@@ -31,8 +31,10 @@ Task<Result<proto::HintList>> list_file_hints(const LeaderContext& context,
   return query_partition(context.group_client, context.get_partition_id(), kListHints, request);
 }
 
-Task<Result<void>> add_extents(ExtentRewriter& rewriter, InodeId inode_id,
+Task<Result<void>> add_extents(const LeaderContext& context, ExtentRewriter& rewriter,
+                               MergeBudget& budget, InodeId inode_id,
                                std::vector<FileExtent> extents) {
+  if (!budget.try_acquire_run(*context.view.get_map(), extents)) co_return Result<void>();
   for (const FileExtent& extent : extents) {
     QFS_CO_RETURN_IF_ERROR(co_await rewriter.add_extent(inode_id, extent));
   }
@@ -40,10 +42,10 @@ Task<Result<void>> add_extents(ExtentRewriter& rewriter, InodeId inode_id,
 }
 
 Task<Result<void>> merge_file(const LeaderContext& context, ExtentRewriter& rewriter,
-                              const proto::FileHint& hint, bool is_hot) {
+                              MergeBudget& budget, const proto::FileHint& hint, bool is_hot) {
   MergePlanner planner(is_hot);
   const uint64_t first_offset = hint.begin() - std::min(hint.begin(), kLookBackBytes);
-  for (Range range{first_offset, hint.end()}; range.begin < range.end;) {
+  for (Range range{first_offset, hint.end()}; range.begin < range.end && !budget.is_exhausted();) {
     const Result<proto::ExtentPage> page = co_await read_extent_page(
         context.group_client, {hint.inode_id(), hint.generation()}, range);
     if (has_error(page, ErrorCode::kFileGone)) co_return Result<void>();
@@ -53,11 +55,12 @@ Task<Result<void>> merge_file(const LeaderContext& context, ExtentRewriter& rewr
       if (first_offset > 0 && extent.file_offset() == first_offset) continue;
       std::vector<FileExtent> run = planner.add_extent(FileExtent::from_proto(extent));
       if (run.empty()) continue;
-      QFS_CO_RETURN_IF_ERROR(co_await add_extents(rewriter, hint.inode_id(), std::move(run)));
+      QFS_CO_RETURN_IF_ERROR(
+          co_await add_extents(context, rewriter, budget, hint.inode_id(), std::move(run)));
     }
     range.begin = page->end_offset();
   }
-  co_return co_await add_extents(rewriter, hint.inode_id(), planner.finish_run());
+  co_return co_await add_extents(context, rewriter, budget, hint.inode_id(), planner.finish_run());
 }
 
 // Clears the hint of each merged file whose small extent count is still that in `merged_counts`.
@@ -78,7 +81,8 @@ Task<Result<void>> clear_unchanged_hints(const LeaderContext& context,
 }
 
 Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewriter& rewriter,
-                                      const proto::HintList& hints, bool is_urgent) {
+                                      MergeBudget& budget, const proto::HintList& hints,
+                                      bool is_urgent) {
   proto::GetAttributesRequest request;
   for (const proto::FileHint& hint : hints.files()) request.add_inode_ids(hint.inode_id());
   QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
@@ -99,7 +103,8 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
       QFS_CO_RETURN_IF_ERROR(
           co_await confirm_swaps(context.group_client, context.get_partition_id()));
     }
-    QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, is_hot));
+    QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, budget, hint, is_hot));
+    if (budget.is_exhausted()) break;
     if (!is_hot) merged_counts[hint.inode_id()] = hint.small_extent_count();
   }
   QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
@@ -148,7 +153,7 @@ std::vector<proto::FileHint> select_mergeable_files(const LeaderContext& context
 }  // namespace
 
 Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRewriter& rewriter,
-                                          bool is_urgent) {
+                                          MergeBudget& budget, bool is_urgent) {
   std::vector<proto::HintList> pages;
   for (InodeId start_inode_id = 0; pages.size() * kHintPageLength < kMaxFilesPerPass;) {
     QFS_CO_ASSIGN_OR_RETURN(proto::HintList hints,
@@ -158,12 +163,15 @@ Task<Result<void>> merge_fragmented_files(const LeaderContext& context, ExtentRe
     pages.push_back(std::move(hints));
   }
   for (const proto::HintList& hints : pages) {
-    QFS_CO_RETURN_IF_ERROR(co_await merge_hinted_files(context, rewriter, hints, is_urgent));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await merge_hinted_files(context, rewriter, budget, hints, is_urgent));
+    if (budget.is_exhausted()) break;
   }
   co_return Result<void>();
 }
 
-Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter& rewriter) {
+Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter& rewriter,
+                                    MergeBudget& budget) {
   const PartitionId partition_id = context.get_partition_id();
   while (context.partition.get_tables().has_feature(kMergeCursorFeature)) {
     const proto::PartitionHeader& header = context.partition.get_tables().header;
@@ -180,9 +188,11 @@ Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter
       QFS_CO_RETURN_IF_ERROR(co_await confirm_swaps(context.group_client, partition_id));
     }
     for (const proto::FileHint& hint : hints) {
-      QFS_CO_RETURN_IF_ERROR(co_await merge_file(context, rewriter, hint, /*is_hot=*/false));
+      QFS_CO_RETURN_IF_ERROR(
+          co_await merge_file(context, rewriter, budget, hint, /*is_hot=*/false));
     }
     QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
+    if (budget.is_exhausted()) break;
     proto::PartitionCommand command;
     command.set_raise_merge_cursor(page.inodes().rbegin()->inode_id() + 1);
     QFS_CO_RETURN_IF_ERROR(co_await propose_command(

@@ -151,14 +151,15 @@ Task<void> Reclaimer::merge_periodically() {
   while (true) {
     if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/false)) continue;
     ExtentRewriter rewriter = create_throttled_rewriter();
+    MergeBudget budget(*context_.view.get_map());
     const auto merge_files = [&]() -> Task<Result<void>> {
       QFS_CO_RETURN_IF_ERROR(
-          co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/false));
+          co_await merge_fragmented_files(context_, rewriter, budget, /*is_urgent=*/false));
       // The copies take space until their old segments are compacted and no backup retains them.
-      if (space_.is_space_low()) co_return {};
-      co_return co_await merge_aged_files(context_, rewriter);
+      if (space_.is_space_low() || budget.is_exhausted()) co_return {};
+      co_return co_await merge_aged_files(context_, rewriter, budget);
     };
-    // The time is limited, because the cluster can become full meanwhile.
+    // The time is limited, so that aged files do not delay the hinted ones.
     const auto result = co_await run_with_deadline(
         merge_files(),
         context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
@@ -246,8 +247,9 @@ Task<Result<void>> Reclaimer::execute_step(const Request& request, ExtentRewrite
       co_return co_await confirm_recorded_swaps();
     case Request::STEP_MERGE_FILES: {
       if (!has_enough_nodes(/*may_use_reserve=*/false)) co_return Result<void>();
+      MergeBudget budget(*context_.view.get_map());
       const Result<void> result =
-          co_await merge_fragmented_files(context_, rewriter, /*is_urgent=*/true);
+          co_await merge_fragmented_files(context_, rewriter, budget, /*is_urgent=*/true);
       // Merging is optional, and the later steps free space.
       co_return has_error(result, ErrorCode::kNoSpace) ? Result<void>() : result;
     }

@@ -3,6 +3,7 @@
 #include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "maintenance/reclamation/rewrite_space.h"
 #include "maintenance/reclamation/swap_confirmation.h"
 #include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_service.h"
@@ -16,9 +17,7 @@ constexpr size_t kCandidatePageLength = 512;
 constexpr uint64_t kMaxDuplicationPercent = 25;
 
 bool has_repair_space(const proto::ClusterMap& map) {
-  return std::ranges::count_if(map.nodes(), [](const auto& node) {
-           return can_receive_fragment(node);
-         }) >= kShardCount;
+  return get_rewrite_byte_limit(map, RewritePurpose::kRestoreRedundancy) > 0;
 }
 }  // namespace
 
@@ -27,10 +26,11 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
   // Compaction creates segments, which must not prolong the pass.
   const SegmentId end_id = make_segment_id(context_.get_partition_id(), end_epoch, 0);
   PartitionErrors errors;
+  Result<void> space_result;
   for (SegmentId start_id = 0;;) {
     auto segment_ids = context_.table.list_compaction_candidates(start_id, kCandidatePageLength);
     std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
-    if (segment_ids.empty()) co_return get_first_error(errors);
+    if (segment_ids.empty()) co_return errors.empty() ? space_result : get_first_error(errors);
     start_id = segment_ids.back() + 1;
     const bool is_busy = scope == Scope::kIdleSegments && co_await rewriter.is_cluster_busy();
     auto candidates = co_await load_candidates(std::move(segment_ids), scope);
@@ -44,7 +44,8 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
       std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
       if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
-      QFS_CO_ASSIGN_OR_RETURN(segments, co_await select_affordable_segments(std::move(segments)));
+      QFS_CO_ASSIGN_OR_RETURN(
+          segments, co_await select_affordable_segments(std::move(segments), space_result));
       if (segments.empty()) continue;
       QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter, errors));
       // The next pass selects again.
@@ -108,11 +109,12 @@ Task<Result<void>> SegmentCompactor::wait_for_space() {
 }
 
 Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_segments(
-    std::vector<ReferenceQuery> segments) {
+    std::vector<ReferenceQuery> segments, Result<void>& space_result) {
   const std::shared_ptr<const proto::ClusterMap> map = context_.view.get_map();
   const uint64_t max_duplicated_bytes = estimate_cluster_space(*map).writable_bytes / 100 *
                                         kMaxDuplicationPercent / map->partition_count();
   uint64_t duplicated_bytes = context_.table.get_header().duplicated_bytes();
+  uint64_t selected_bytes = 0;
   const CompactionPolicy policy = context_.get_compaction_policy();
   std::vector<proto::SegmentUpdate> updates;
   std::erase_if(segments, [&](const ReferenceQuery& segment) {
@@ -121,14 +123,31 @@ Task<Result<std::vector<ReferenceQuery>>> SegmentCompactor::select_affordable_se
     const bool is_kept = !list_segment_holders(*record, map->backup_retention(),
                                                context_.table.get_retention_scopes())
                               .empty();
-    if (record->needs_rewrite()) {
-      // The copy also has the shards that the segment has lost, so it counts as repair.
-      const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());
-      if (!frees_space && !has_repair_space(*map)) return true;
-    } else if (is_kept && record->duplicated_bytes() == 0 &&
-               duplicated_bytes + record->live_bytes() > max_duplicated_bytes) {
+    const bool frees_space = !is_kept && policy.is_sparse(*record, record->live_bytes());
+    const RewritePurpose purpose = record->needs_rewrite() && !frees_space
+                                       ? RewritePurpose::kRestoreRedundancy
+                                       : RewritePurpose::kFreeSpace;
+    // A copy that stops halfway frees nothing, and leaves no reserve for smaller segments.
+    const uint64_t byte_limit = get_rewrite_byte_limit(*map, purpose);
+    if (byte_limit == 0 || selected_bytes + record->live_bytes() > byte_limit) {
+      if (frees_space && record->live_bytes() > byte_limit) {
+        space_result =
+            make_error(ErrorCode::kNoSpace,
+                       "segment {:016x} has {} live bytes, and the nodes have space for {}",
+                       segment.segment_id, record->live_bytes(), byte_limit);
+      }
       return true;
     }
+    // Other damage is repaired in place, so its rewrite is only a precaution.
+    const auto tracked = monitor_.get_tracked_segments().find(segment.segment_id);
+    const bool is_only_repair = tracked != monitor_.get_tracked_segments().end() &&
+                                tracked->second.health.blocked_shard_index;
+    if (is_kept && !(record->needs_rewrite() && is_only_repair) &&
+        record->duplicated_bytes() == 0 &&
+        duplicated_bytes + record->live_bytes() > max_duplicated_bytes) {
+      return true;
+    }
+    selected_bytes += record->live_bytes();
     if (is_kept) {
       duplicated_bytes += record->live_bytes();
       updates.emplace_back(make_segment_update(segment.segment_id)).mutable_record_duplication();

@@ -33,9 +33,10 @@ class SegmentCompactor {
   // Errors: kNoSpace; kBusy.
   Task<Result<void>> wait_for_space();
   // Omits the segments whose rewrite would take space that it does not give back at once, beyond
-  // the limits for that. Records the duplication of the others that a backup keeps.
+  // the limits for that. Records the duplication of the others that a backup keeps. Sets
+  // `space_result` to kNoSpace if a sparse segment does not fit.
   Task<Result<std::vector<ReferenceQuery>>> select_affordable_segments(
-      std::vector<ReferenceQuery> segments);
+      std::vector<ReferenceQuery> segments, Result<void>& space_result);
   // Omits the segments that could be emptied only in part, because a partition does not answer or
   // one of its voters lacks earlier swaps.
   Task<std::vector<ReferenceQuery>> select_reachable_segments(std::vector<SegmentId> segment_ids,
