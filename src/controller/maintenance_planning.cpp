@@ -22,15 +22,15 @@ Result<void> check_nodes(const proto::ClusterMap& map, const std::string& rack) 
       inside_count += node.has_storage_role() ? 1 : 0;
     } else if (node.state() == proto::NODE_STATE_DOWN) {
       return make_error(ErrorCode::kBusy, "{} is down, and is not in rack '{}'", node.name(), rack);
-    } else if (node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
-               !node.is_draining()) {
+    } else if (is_node_writable(node, /*may_use_reserve=*/false)) {
       ++outside_count;
     }
   }
   if (outside_count < kShardCount) {
-    return make_error(ErrorCode::kNotPermitted,
-                      "{} storage nodes would remain without rack '{}', and a segment needs {}",
-                      outside_count, rack, kShardCount);
+    return make_error(
+        ErrorCode::kNotPermitted,
+        "{} storage nodes would remain writable without rack '{}', and a segment needs {}",
+        outside_count, rack, kShardCount);
   }
   if (std::min(inside_count, get_rack_limit(map)) > kMaxAbsentCount) {
     return make_error(ErrorCode::kNotPermitted,
@@ -41,14 +41,15 @@ Result<void> check_nodes(const proto::ClusterMap& map, const std::string& rack) 
 }
 
 Result<void> check_voters(const proto::ClusterMap& map, const proto::GroupRecord& group,
-                          const std::string& rack) {
+                          const std::string& rack, const VoterPredicate& is_voter_healthy) {
   int inside_count = 0;
   int failed_count = 0;
   for (const NodeId node_id : group.member_ids()) {
     const proto::NodeRecord* node = find_node_record(map, node_id);
     if (node != nullptr && node->rack() == rack) {
       ++inside_count;
-    } else if (node == nullptr || node->state() != proto::NODE_STATE_UP) {
+    } else if (node == nullptr || node->state() != proto::NODE_STATE_UP ||
+               !is_voter_healthy(group.group_id(), node_id)) {
       ++failed_count;
     }
   }
@@ -61,6 +62,15 @@ Result<void> check_voters(const proto::ClusterMap& map, const proto::GroupRecord
 }
 
 }  // namespace
+
+Result<void> check_rack_can_stop(const proto::ClusterMap& map, const std::string& rack,
+                                 const VoterPredicate& is_voter_healthy) {
+  QFS_RETURN_IF_ERROR(check_nodes(map, rack));
+  for (const proto::GroupRecord& group : map.groups()) {
+    QFS_RETURN_IF_ERROR(check_voters(map, group, rack, is_voter_healthy));
+  }
+  return {};
+}
 
 Result<void> plan_rack_maintenance(const proto::ClusterMap& map,
                                    const proto::RackMaintenance& request,
@@ -83,10 +93,7 @@ Result<void> plan_rack_maintenance(const proto::ClusterMap& map,
   if (rack != current_rack) {
     if (!current_rack.empty())
       return make_error(ErrorCode::kBusy, "rack '{}' is in maintenance", current_rack);
-    QFS_RETURN_IF_ERROR(check_nodes(map, rack));
-    for (const proto::GroupRecord& group : map.groups()) {
-      QFS_RETURN_IF_ERROR(check_voters(map, group, rack));
-    }
+    QFS_RETURN_IF_ERROR(check_rack_can_stop(map, rack, [](GroupId, NodeId) { return true; }));
   }
   *change.mutable_rack_maintenance() = request;
   return {};

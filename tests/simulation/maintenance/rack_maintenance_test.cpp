@@ -124,6 +124,30 @@ TEST_F(RackMaintenanceTest, LeadersLeaveTheRack) {
   EXPECT_TRUE(wait_until([&] { return get_leader_index(0) != leader; }, 10s));
 }
 
+TEST_F(RackMaintenanceTest, RepeatedStartIsRefusedRightAfterAFailureElsewhere) {
+  ASSERT_TRUE(is_ok(start_maintenance(rack_index_)));
+  const int other_node = find_shard_node_in_other_rack();
+  crash_nodes({other_node});
+  EXPECT_TRUE(has_error(start_maintenance(rack_index_, 8h), ErrorCode::kBusy));
+  EXPECT_GT(get_view().get_map()->rack_maintenance().remaining_ms(), 7h / 1ms);
+  start_nodes({other_node});
+  simulator_.run_for(10s);
+  EXPECT_TRUE(is_ok(start_maintenance(rack_index_)));
+}
+
+TEST_F(RackMaintenanceTest, StartIsRefusedWhileVotersThatAreUpCannotStoreEntries) {
+  int hung_count = 0;
+  for (int node = 0; hung_count < 2; ++node) {
+    if (node == rack_index_) continue;
+    cluster_->get_host(node).get_disk().set_hung(true);
+    ++hung_count;
+  }
+  simulator_.run_for(10s);
+  append_to_file("new", 1000);
+  simulator_.run_for(10s);
+  EXPECT_TRUE(has_error(start_maintenance(rack_index_), ErrorCode::kBusy));
+}
+
 TEST_F(RackMaintenanceTest, UnsafeStartIsRefused) {
   EXPECT_TRUE(has_error(start_maintenance(kRackCount), ErrorCode::kNotFound));
   EXPECT_TRUE(has_error(start_maintenance(rack_index_, 49h), ErrorCode::kInvalidArgument));
