@@ -4,6 +4,7 @@
 #include "cluster/placement.h"
 #include "maintenance/partition_calls.h"
 #include "metadata/segments/segment_service.h"
+#include "replication/raft_replica.h"
 
 namespace quorumfs {
 
@@ -25,6 +26,11 @@ Task<Result<proto::NodeStatus>> LeaderContext::fetch_node_status(NodeId node_id)
   co_return co_await rpc_client.call(*view.find_peer(node_id), kGetNodeStatus,
                                      proto::GetNodeStatusRequest(),
                                      runtime.get_time() + kStatusTimeout);
+}
+
+void LeaderContext::hand_over_leadership(Duration duration) const {
+  dynamic_cast<RaftReplica&>(replica).update_consensus().demote_until(runtime.get_time() +
+                                                                      duration);
 }
 
 CompactionPolicy LeaderContext::get_compaction_policy() const {

@@ -32,6 +32,9 @@ struct LeaderContext {
   // Asks the node, because the map may be older than the last writes. Errors: those of the call.
   Task<Result<proto::NodeStatus>> fetch_node_status(NodeId node_id) const;
 
+  // Lets another replica lead, and does not take the leadership back for `duration`.
+  void hand_over_leadership(Duration duration) const;
+
   CompactionPolicy get_compaction_policy() const;
 
   // Errors: those of Replica::propose(); a prefix of `updates` may have been applied.

@@ -3,6 +3,7 @@
 #include "maintenance/rebalancing/rebalancer.h"
 #include "maintenance/reclamation/reclaimer.h"
 #include "maintenance/reclamation/swap_confirmation.h"
+#include "maintenance/repair/broken_link_monitor.h"
 #include "maintenance/repair/partition_debt.h"
 #include "maintenance/repair/segment_adoption.h"
 #include "metadata/segments/segment_service.h"
@@ -22,6 +23,7 @@ struct PartitionMaintenance {
         registry(registry_to_join),
         reclaimer(context, space, epochs, segments, sweeper, reporter) {
     registry[context.get_partition_id()] = this;
+    tasks.spawn(monitor_broken_links(context, segments));
   }
   ~PartitionMaintenance() { registry.erase(context.get_partition_id()); }
 
@@ -36,6 +38,7 @@ struct PartitionMaintenance {
   StatusReporter reporter{context, epochs, segments, nodes, racks};
   Reclaimer reclaimer;
   Rebalancer rebalancer{context, segments, sweeper};
+  TaskScope tasks{context.runtime};
 };
 
 }  // namespace

@@ -13,6 +13,9 @@ constexpr Duration kMaxRouteCheckDelay = 800ms;
 constexpr Duration kMaxRouteCheckInterval = 4s;
 // A busy leader answers or refuses a commit within this time.
 constexpr Duration kBusyRouteCheckDelay = 1500ms;
+// A late heartbeat must not add load to a congested node, but a relay is needed before the node
+// counts as down.
+constexpr Duration kControllerRouteCheckDelay = 1500ms;
 // A call with more time left can repeat a refused attempt, so it must not compete with writes for
 // the priority of GroupCallOptions::repetition_method_id.
 constexpr Duration kMaxRepetitionTimeout = 2s;
@@ -111,20 +114,22 @@ class LeaderCall {
   }
 
   std::optional<Peer> find_leader_to_probe() const {
-    // No write needs the controller, and a late heartbeat must not add load to a congested node.
-    if (call_.locator.get_group_id() == kControllerGroupId) return std::nullopt;
     return call_.context.cluster_view.find_peer(call_.locator.get_leadership().leader_id);
   }
 
+  bool is_controller_call() const { return call_.locator.get_group_id() == kControllerGroupId; }
+
   void check_route() {
+    Duration delay = call_.context.is_cluster_busy() ? kBusyRouteCheckDelay : 0s;
+    if (is_controller_call()) delay = kControllerRouteCheckDelay;
     if (const std::optional<Peer> leader = find_leader_to_probe())
-      route_.start_check(*leader, call_.locator.get_leadership().term,
-                         call_.context.is_cluster_busy() ? kBusyRouteCheckDelay : 0s);
+      route_.start_check(*leader, call_.locator.get_leadership().term, delay);
   }
 
   void compare_routes() {
-    if (!may_have_effect_ || call_.options.is_long_running || !latency_.has_sample() ||
-        call_.context.is_cluster_busy() || std::exchange(has_compared_routes_, true))
+    if (is_controller_call() || !may_have_effect_ || call_.options.is_long_running ||
+        !latency_.has_sample() || call_.context.is_cluster_busy() ||
+        std::exchange(has_compared_routes_, true))
       return;
     if (const std::optional<Peer> leader = find_leader_to_probe())
       route_.start_comparison(*leader, call_.locator.get_leadership().term, silence_timeout_);
