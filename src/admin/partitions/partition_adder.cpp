@@ -12,6 +12,7 @@
 #include "metadata/state/command_codec.h"
 #include "protocol/controller_methods.h"
 #include "protocol/replication_methods.h"
+#include "protocol/segment_methods.h"
 #include "protocol/snapshot_methods.h"
 #include "replication/lineage.h"
 
@@ -160,12 +161,28 @@ class PartitionAdder {
                          partition_id);
   }
 
+  // A backup whose snapshots precede the first segment of the partition refers to none of them.
+  Task<Result<void>> exclude_from_backups(PartitionId partition_id) {
+    const proto::BackupRetention retention = get_map().backup_retention();
+    for (const proto::RetainedBackup& backup : retention.backups()) {
+      if (backup.backup_id() == 0 || backup.map_version() == UINT64_MAX) continue;
+      proto::RetentionScope scope;
+      scope.set_holder_id(backup.backup_id());
+      QFS_CO_RETURN_IF_ERROR(
+          co_await call_partition(cluster_.group_client, partition_id, kSetRetentionScope, scope));
+    }
+    co_return {};
+  }
+
   Task<Result<void>> enable_allocation() {
     const PartitionId first_id = get_allocatable_partition_count(get_map());
     const proto::PartitionAddition addition = get_map().partition_addition();
     QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
         addition.pending_count(), kConcurrentGroupCount,
         [&](size_t index) { return check_partition_ready(first_id + index); }));
+    QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+        addition.pending_count(), kConcurrentGroupCount,
+        [&](size_t index) { return exclude_from_backups(first_id + index); }));
     co_return co_await change_map(
         [&](const proto::ClusterMap& map, proto::MapChange& change) -> Result<void> {
           // An earlier proposal with an unknown outcome may have ended `addition`.

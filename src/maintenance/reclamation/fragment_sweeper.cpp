@@ -34,6 +34,8 @@ FragmentSweeper::FragmentSweeper(const LeaderContext& context)
       request_sweep(node.node_id());
     }
   }
+  for (const NodeId node_id : context.table.take_nodes_with_removed_locations())
+    request_sweep(node_id);
   tasks_.spawn(sweep_requested_nodes());
   tasks_.spawn(sweep_periodically());
 }
@@ -151,7 +153,7 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
       get_last_epoch_retained_before_recovery(constraints.backup_retention());
   for (size_t i = 0; i < segment_ids.size(); ++i) {
     const SegmentId segment_id = segment_ids[i];
-    const bool is_referenced = references[i].live_bytes > 0 || references[i].has_unconfirmed_swap;
+    const bool is_referenced = references[i].live_bytes > 0;
     bool may_be_retained = get_segment_epoch(segment_id) <= last_retained_epoch;
     // The sweeps of up to 14 nodes find the same segment.
     const auto permit = co_await adoption_mutex_.acquire();
@@ -165,7 +167,10 @@ Task<Result<std::vector<proto::FragmentId>>> FragmentSweeper::exclude_referenced
                         format_error(result.error()));
       }
     }
-    if (references[i].is_closed && !is_referenced && !may_be_retained) continue;
+    // A swap also names the expected segments that were reclaimed, so it only delays the deletion.
+    if (references[i].is_closed && !is_referenced && !references[i].has_unconfirmed_swap &&
+        !may_be_retained)
+      continue;
     std::erase_if(fragments,
                   [&](const auto& fragment) { return fragment.segment_id() == segment_id; });
     request_sweep(node_id);

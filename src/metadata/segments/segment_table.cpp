@@ -395,6 +395,7 @@ void SegmentTable::add_node_index_entry(NodeId node_id, SegmentId segment_id) {
 
 void SegmentTable::remove_node_index_entry(NodeId node_id, SegmentId segment_id) {
   store_.erase(encode_key(kFragmentTag, node_id, segment_id));
+  nodes_with_removed_locations_.insert(node_id);
   proto::StorageNodeRecord node = get_node(node_id);
   node.set_fragment_count(node.fragment_count() - 1);
   if (node.fragment_count() > 0) {

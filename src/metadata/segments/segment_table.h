@@ -3,6 +3,8 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
+#include <utility>
 #include <vector>
 
 #include "common/ids.h"
@@ -50,6 +52,11 @@ class SegmentTable final : public StateMachine {
   // `observer` is called from apply_command() with each stored record, and with an empty record for
   // a deleted segment.
   void set_record_observer(RecordObserver observer) { record_observer_ = std::move(observer); }
+  // Returns the nodes that have lost a location since the last call, according to the commands that
+  // this process has applied. An earlier leader may not have deleted those fragments.
+  std::set<NodeId> take_nodes_with_removed_locations() {
+    return std::exchange(nodes_with_removed_locations_, {});
+  }
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
@@ -95,6 +102,7 @@ class SegmentTable final : public StateMachine {
   RetentionScopeTable retention_scopes_{store_};
   PendingObserver pending_observer_;
   RecordObserver record_observer_;
+  std::set<NodeId> nodes_with_removed_locations_;
 };
 
 }  // namespace quorumfs

@@ -142,6 +142,21 @@ TEST_F(FalseDeletionTest, SegmentOfABackupSurvivesTheLossOfItsRecord) {
   EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == 0; }, 3min));
 }
 
+TEST_F(FalseDeletionTest, NewLeaderDeletesTheFragmentsOfARecordThatItsPredecessorDeleted) {
+  options_.partition_count = 1;
+  start_cluster(14);
+  append_to_file("file", 500'000);
+  get_value(run_reclamation());
+  const uint64_t stored_bytes = get_stored_bytes();
+  remove_file("file");
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return get_metric("reclaimed_segments_total") > 0; }, 2min));
+  simulator_.run_for(100ms);
+  crash_nodes({get_leader_index(0)});
+  ASSERT_GT(get_stored_bytes(), stored_bytes / 2);
+  EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == 0; }, 1min));
+}
+
 TEST_F(FalseDeletionTest, TransientReadErrorsOnFiveNodesLoseNoData) {
   start_cluster(14);
   append_to_file("file", 500'000);
