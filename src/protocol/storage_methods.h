@@ -31,9 +31,9 @@ inline constexpr Method<proto::GetBlockDigestsRequest, proto::Empty> kGetBlockDi
 inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kDropBlocks{207, "drop_blocks",
                                                                               Access::kNode};
 
-// Checks the lengths of a bounded number of files on each disk first.
-// Errors: kDeadlineExceeded or kOverloaded if a disk does not answer; kIoError if none works.
-inline constexpr Method<proto::Empty, proto::SurveyDamageResponse> kSurveyDamage{
+// Checks the lengths of the next fragment files. After the last, it repeats the failed reads.
+// Errors: kIoError if a file cannot be examined before the deadline, or no disk works.
+inline constexpr Method<proto::SurveyDamageRequest, proto::SurveyDamageResponse> kSurveyDamage{
     208, "survey_damage", Access::kClient};
 
 inline constexpr Method<proto::CountFragmentsRequest, proto::CountFragmentsResponse>

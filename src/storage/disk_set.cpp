@@ -235,14 +235,29 @@ Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
                        max_range_count);
 }
 
-Task<Result<void>> DiskSet::verify_file_samples(Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
-      disks_.size(), disks_.size(), [&](size_t disk_index) -> Task<Result<void>> {
-        StorageDisk* disk = find_working_disk(disk_index);
-        if (disk == nullptr) co_return Result<void>();
-        co_return co_await disk->verify_file_sample(deadline);
-      }));
-  co_return check_health();
+Task<Result<SegmentId>> DiskSet::verify_next_files(SegmentId first, Deadline deadline) {
+  constexpr size_t kFilesPerDisk = 64;
+  const size_t limit = kFilesPerDisk * disks_.size();
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentKey> keys,
+                          list_fragments(first, UINT64_MAX, limit));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const auto answers,
+      co_await get_durable_ranges(keys, /*is_index_only=*/false, SIZE_MAX, deadline));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (answers[i]) continue;
+    co_return make_error(ErrorCode::kIoError, "cannot verify the file of fragment {}",
+                         format_fragment_key(keys[i]));
+  }
+  co_return keys.size() < limit ? 0 : keys.back().segment_id;
+}
+
+bool DiskSet::request_rereads() {
+  bool has_unconfirmed_errors = false;
+  for (size_t i = 0; i < disks_.size(); ++i) {
+    if (StorageDisk* disk = find_working_disk(i))
+      has_unconfirmed_errors |= disk->get_store().request_rereads();
+  }
+  return has_unconfirmed_errors;
 }
 
 Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline) {

@@ -23,6 +23,8 @@ enum class UnlistedRanges {
 // fragment has two copies, and consists of the ranges of both.
 class DiskSet {
  public:
+  using DiskList = absl::InlinedVector<StorageDisk*, 2>;
+
   // `options` must outlive the set.
   DiskSet(Runtime& runtime, size_t disk_count, const StorageOptions& options)
       : runtime_(runtime), options_(options), disks_(disk_count) {}
@@ -37,6 +39,8 @@ class DiskSet {
   bool has_recently_replaced_disk() const;
   // Unless this is kNone, a range that the node does not list may still exist.
   UnlistedRanges find_unlisted_ranges(FragmentKey key) const;
+  // Returns the working disks that hold a copy of the fragment, the stalled ones last.
+  DiskList find_holders(FragmentKey key) const;
 
   // Returns the disk that a write to the fragment would use. For a new fragment, or one whose
   // disks are full, it is drawn by available space, from the disks that are not stalled if they
@@ -57,8 +61,10 @@ class DiskSet {
   // Errors: kTooLarge beyond `max_range_count` ranges.
   Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
       std::vector<FragmentKey> keys, bool is_index_only, size_t max_range_count, Deadline deadline);
-  // Runs FragmentStore::verify_file_sample() on each disk that works.
-  Task<Result<void>> verify_file_samples(Deadline deadline);
+  // Verifies the lengths of a bounded number of files, from those of the segment `first` on.
+  // Returns the segment to continue with, or 0 after the last file.
+  Task<Result<SegmentId>> verify_next_files(SegmentId first, Deadline deadline);
+  bool request_rereads();
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
   // Drops the blocks that overlap `ranges`, and reports them as damaged.
   Task<Result<void>> drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline);
@@ -66,12 +72,8 @@ class DiskSet {
                                                   size_t limit) const;
 
  private:
-  using DiskList = absl::InlinedVector<StorageDisk*, 2>;
-
   Result<void> check_health() const;
   StorageDisk* find_working_disk(size_t disk_index) const;
-  // Returns the working disks that hold a copy of the fragment, the stalled ones last.
-  DiskList find_holders(FragmentKey key) const;
   // Returns, for each disk index, the indexes of the `keys` that the disk holds.
   std::vector<std::vector<size_t>> group_by_disk(const std::vector<FragmentKey>& keys) const;
   Result<StorageDisk*> choose_new_disk();

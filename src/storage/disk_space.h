@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "io/disk/disk.h"
 #include "storage/storage_options.h"
 
 namespace quorumfs {
@@ -23,6 +25,8 @@ class DiskSpace {
   // Sets the free space of the file system, in which the first `written_bytes` of
   // get_added_bytes() are already allocated.
   void set_file_system_free_bytes(uint64_t free_bytes, uint64_t written_bytes);
+  // `pending_file_count` fragments have no file yet. Each new fragment counts as one inode.
+  void set_file_system_inodes(const DiskUsage& usage, uint64_t pending_file_count);
 
   uint64_t get_used_bytes() const { return used_bytes_; }
   uint64_t get_fragment_count() const { return fragment_count_; }
@@ -45,6 +49,10 @@ class DiskSpace {
   uint64_t added_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t file_system_free_bytes_ = 0;
+  // Without the `inode_headroom_` that no fragment may use. Absent if inodes are unlimited.
+  std::optional<uint64_t> free_inode_count_;
+  uint64_t inode_headroom_ = 0;
+  uint64_t bytes_per_inode_ = 0;
 };
 
 }  // namespace quorumfs

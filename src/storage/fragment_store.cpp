@@ -9,7 +9,6 @@
 #include "common/checksum.h"
 #include "common/log.h"
 #include "storage/batches.h"
-#include "storage/scrubber.h"
 #include "storage/stored_blocks.h"
 
 namespace quorumfs {
@@ -21,10 +20,6 @@ constexpr size_t kMaxDirtyFragmentCount = kCachedFragmentCount / 2;
 constexpr size_t kRemovalBatchSize = 16;
 constexpr size_t kLoadBatchSize = 256;
 constexpr Duration kStalledJournalTimeout = 1s;
-// Longer than a controller reset. With the limit, it bounds the rate of rewrites that a disk
-// causes.
-constexpr Duration kRereadDelay = 1min;
-constexpr size_t kMaxUnreadableFragmentCount = 64;
 
 // Copies the pending bytes of `ranges` to `output`, and returns where the other bytes belong. Adds
 // the blocks whose pending bytes fail their checksum to `damaged_blocks`.
@@ -121,11 +116,6 @@ bool FragmentStore::is_fragment_deleted(FragmentKey key) const {
   return fragment && fragment->is_loaded() && fragment->get_ranges().empty();
 }
 
-bool FragmentStore::has_unreadable_blocks(FragmentKey key) const {
-  return unreadable_fragments_.contains(key) &&
-         !cache_.find_fragment(key)->unreadable_blocks.empty();
-}
-
 Task<Result<std::vector<FragmentPointer>>> FragmentStore::load_fragments(
     std::vector<FragmentKey> keys) {
   QFS_CO_RETURN_IF_ERROR(check_health());
@@ -187,52 +177,12 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
     if (fragment->get_drop_count() != drop_count) continue;
     if (!damaged_blocks) {
       read_error_counter_.Increment();
-      if (unreadable_fragments_.size() < kMaxUnreadableFragmentCount &&
-          unreadable_fragments_.insert(key).second) {
-        tasks_.spawn(report_if_still_unreadable(fragment, ranges));
-      }
+      record_read_error(fragment, ranges);
       co_return Failure(damaged_blocks.error());
     }
     if (damaged_blocks->empty()) co_return output;
     co_return fail_read(*damaged_blocks);
   }
-}
-
-Task<bool> FragmentStore::has_read_error(FragmentPointer fragment, RangeSet ranges) {
-  const Result<Buffer> bytes = co_await read_ranges(
-      fragment, fragment->get_ranges().get_intersection(ranges), CacheMode::kBypassPageCache);
-  co_return !bytes && !has_error(bytes, ErrorCode::kCorruption) &&
-      !has_error(bytes, ErrorCode::kRangeMissing) && !has_error(bytes, ErrorCode::kUnavailable) &&
-      !get_failure();
-}
-
-Task<void> FragmentStore::report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges) {
-  co_await runtime_.sleep_for(kRereadDelay);
-  const FragmentKey key = fragment->get_key();
-  if (co_await has_read_error(fragment, ranges)) {
-    QFS_LOG_WARNING("disk {}: fragment {} is unreadable, so its segment will be rewritten",
-                    disk_index_, format_fragment_key(key));
-    // The scrub leaves a fragment at its first error, and further errors start no second task.
-    const RangeSet failed_blocks = get_overlapping_blocks(ranges);
-    std::vector<RangeSet> parts =
-        split_into_scrub_reads(fragment->get_file_blocks().get_difference(failed_blocks));
-    parts.insert(parts.begin(), failed_blocks);
-    for (const RangeSet& part : parts) {
-      if (part != failed_blocks && !co_await has_read_error(fragment, part)) continue;
-      for (const Range& block : list_blocks(part)) {
-        if (!co_await has_read_error(fragment, RangeSet(block))) continue;
-        fragment->unreadable_blocks.add(fragment->get_file_blocks().get_intersection(block));
-      }
-      damage_handler_(key.segment_id, /*needs_rewrite=*/true);
-    }
-  }
-  while (!fragment->unreadable_blocks.empty()) {
-    co_await runtime_.sleep_for(kRereadDelay);
-    if (!co_await has_read_error(fragment, fragment->unreadable_blocks)) {
-      fragment->unreadable_blocks = {};
-    }
-  }
-  unreadable_fragments_.erase(key);
 }
 
 void FragmentStore::forget_blocks(const FragmentPointer& fragment, Range blocks) {

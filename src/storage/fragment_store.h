@@ -65,8 +65,6 @@ class FragmentStore {
   // Like verify_file_lengths(), for only the files that could not be examined before. Waits until
   // the store has looked for the files that were lost while it was closed.
   Task<std::map<FragmentKey, Error>> verify_suspect_files(std::vector<FragmentPointer> fragments);
-  // Verifies the lengths of all files of a small store, and of a bounded number otherwise.
-  Task<Result<void>> verify_file_sample();
   // Returns the number of deleted or truncated files that were found since open().
   uint64_t get_lost_file_count() const { return lost_file_count_; }
 
@@ -74,6 +72,10 @@ class FragmentStore {
   // Errors: kRangeMissing; kCorruption, after the damaged blocks were dropped; kIoError, which
   // drops nothing.
   Task<Result<Buffer>> read_ranges(FragmentPointer fragment, RangeSet ranges, CacheMode cache_mode);
+
+  // Ends the delay before the second read of the blocks whose first read failed. Returns true while
+  // any such block has been neither read nor reported as damaged.
+  bool request_rereads();
 
   // Removes the non-empty `blocks` from the fragment, and calls the damage handler.
   void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
@@ -117,9 +119,13 @@ class FragmentStore {
                          std::string_view bytes = {});
   void forget_blocks(const FragmentPointer& fragment, Range blocks);
   void drop_blocks(const FragmentPointer& fragment, Range blocks);
-  Task<void> report_if_still_unreadable(FragmentPointer fragment, RangeSet ranges);
-  Task<bool> has_read_error(FragmentPointer fragment, RangeSet ranges);
   Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
+
+  // fragment_store_read_errors.cpp
+  void record_read_error(const FragmentPointer& fragment, const RangeSet& ranges);
+  Task<void> monitor_read_errors(FragmentPointer fragment);
+  Task<void> report_unreadable_blocks(FragmentPointer fragment, RangeSet failed_blocks);
+  Task<bool> has_read_error(FragmentPointer fragment, RangeSet ranges);
 
   // fragment_store_write.cpp
   Task<Result<void>> compare_present_bytes(FragmentPointer fragment, DataPiece piece);
@@ -139,11 +145,14 @@ class FragmentStore {
   Task<Result<bool>> store_snapshots(std::span<const FragmentPointer> fragments,
                                      std::span<const FragmentSnapshot> snapshots,
                                      FragmentIndex::Batch& batch);
+  void record_disk_usage(const DiskUsage& usage, uint64_t written_bytes);
   Task<void> measure_free_space();
 
   // fragment_store_verification.cpp
   void drop_absent_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   Task<Result<void>> verify_files(std::vector<FragmentKey> keys);
+  // Verifies the lengths of all files of a small store, and of a bounded number otherwise.
+  Task<Result<void>> verify_file_sample();
   // Advances `cursor`, to 0 after the last file.
   Task<Result<void>> verify_next_files(SegmentId& cursor, size_t file_count);
   Task<Result<void>> verify_unlisted_files();
@@ -175,8 +184,13 @@ class FragmentStore {
   FragmentCache cache_;
   std::optional<Error> failure_;
   std::optional<TimePoint> failure_time_;
-  // The fragments for which report_if_still_unreadable() runs.
-  std::set<FragmentKey> unreadable_fragments_;
+  // For each fragment for which monitor_read_errors() runs: the blocks that await a second read.
+  std::map<FragmentKey, RangeSet> suspect_blocks_;
+  WaitQueue reread_requested_;
+  // A read of a bad sector can take seconds, so few run at a time. Those of known errors have their
+  // own limit, so that they do not delay the report of new ones.
+  Semaphore suspect_reread_slots_{4};
+  Semaphore unreadable_reread_slots_{1};
   uint64_t lost_file_count_ = 0;
   std::set<FragmentKey> inaccessible_files_;
   SegmentId verification_cursor_ = 0;

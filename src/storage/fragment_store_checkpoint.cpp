@@ -144,11 +144,19 @@ Task<Result<bool>> FragmentStore::store_snapshots(std::span<const FragmentPointe
   co_return is_stored;
 }
 
+void FragmentStore::record_disk_usage(const DiskUsage& usage, uint64_t written_bytes) {
+  space_.set_file_system_free_bytes(usage.available_bytes, written_bytes);
+  space_.set_file_system_inodes(
+      usage, std::ranges::count_if(dirty_fragments_, [](const FragmentPointer& fragment) {
+        return !fragment->get_ranges().empty() && fragment->get_file_blocks().empty();
+      }));
+}
+
 Task<void> FragmentStore::measure_free_space() {
   const uint64_t written_bytes = checkpointed_bytes_;
   const Result<DiskUsage> usage = co_await disk_.run([this] { return disk_.get_usage(); });
   if (usage) {
-    space_.set_file_system_free_bytes(usage->available_bytes, written_bytes);
+    record_disk_usage(*usage, written_bytes);
   } else {
     record_failure(usage.error());
   }

@@ -80,11 +80,11 @@ Result<void> FragmentStore::recover(NodeId node_id) {
       Journal::open(runtime_, disk_, "storage/journal", options_.journal_bytes,
                     [&](const JournalRecord& record) { return replay_record(record, state); }));
   QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
-  space_.set_file_system_free_bytes(usage.available_bytes, 0);
+  record_disk_usage(usage, /*written_bytes=*/0);
   if (!dirty_fragments_.empty()) request_checkpoint();
   for (const auto& [key, blocks] : state.unreadable_blocks) {
-    unreadable_fragments_.insert(key);
-    tasks_.spawn(report_if_still_unreadable(cache_.get_or_insert(key), blocks));
+    suspect_blocks_[key] = blocks;
+    tasks_.spawn(monitor_read_errors(cache_.get_or_insert(key)));
   }
   return {};
 }

@@ -46,8 +46,10 @@ Task<std::map<FragmentKey, Error>> FragmentStore::verify_file_lengths(
         inaccessible_files_.erase(verification.fragment->get_key());
         drop_absent_blocks(verification.fragment, *verification.absent_blocks);
       } else {
-        inaccessible_files_.insert(verification.fragment->get_key());
-        errors[verification.fragment->get_key()] = verification.absent_blocks.error();
+        const FragmentKey key = verification.fragment->get_key();
+        errors[key] = verification.absent_blocks.error();
+        if (inaccessible_files_.insert(key).second)
+          damage_handler_(key.segment_id, /*needs_rewrite=*/false);
       }
     }
   }

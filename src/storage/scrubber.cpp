@@ -100,6 +100,7 @@ class Scrubber {
           !has_error(bytes, ErrorCode::kRangeMissing)) {
         QFS_LOG_WARNING("cannot scrub fragment {}: {}", format_fragment_key(key),
                         format_error(bytes.error()));
+        co_await throttle_(get_scrub_charge(ranges));
         break;
       }
       bytes_counter_.Increment(static_cast<double>(ranges.get_total_length()));

@@ -8,6 +8,7 @@
 #include "protocol/storage_methods.h"
 #include "storage/block_digests.h"
 #include "storage/disk_set.h"
+#include "storage/duplicate_remover.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
 
@@ -21,6 +22,8 @@ constexpr int kMaxSourceCount = 64;
 constexpr size_t kMaxResponseRangeCount = 1 << 20;
 // More damage changes the incarnation instead, after which the owners compare all fragments.
 constexpr size_t kMaxDamagedSegmentCount = 256;
+constexpr Duration kSurveyStepDuration = 500ms;
+constexpr Duration kRereadPollInterval = 20ms;
 constexpr Duration kMetricsInterval = 5s;
 // Exceeds the time after which an owner repeats a failed repair.
 constexpr Duration kRepairRefusalLifetime = 1min;
@@ -119,6 +122,8 @@ class DiskStorageService final : public StorageService {
     get_parity_mismatch_counter(runtime_.get_metrics());
     get_unverified_bytes_counter(runtime_.get_metrics());
     tasks_.spawn(publish_metrics());
+    if (disks_.get_disks().size() > 1)
+      tasks_.spawn(run_duplicate_remover(runtime_, disks_, pacer_));
     if (options_.scrub_bytes_per_second == 0) return;
     for (const auto& disk : disks_.get_disks()) {
       if (disk) disk->start_scrubber(options_, pacer_, std::ref(parity_checker_));
@@ -197,10 +202,20 @@ class DiskStorageService final : public StorageService {
     damage_handler_(segment_id, needs_rewrite);
   }
 
-  Task<Result<proto::SurveyDamageResponse>> handle_survey_damage(proto::Empty,
+  Task<Result<proto::SurveyDamageResponse>> handle_survey_damage(proto::SurveyDamageRequest request,
                                                                  RequestContext context) {
-    QFS_CO_RETURN_IF_ERROR(co_await disks_.verify_file_samples(context.deadline));
+    const TimePoint end_time = runtime_.get_time() + kSurveyStepDuration;
+    SegmentId cursor = request.start_segment_id();
+    do {
+      QFS_CO_ASSIGN_OR_RETURN(cursor, co_await disks_.verify_next_files(cursor, context.deadline));
+    } while (cursor != 0 && runtime_.get_time() < end_time);
+    while (cursor == 0 && disks_.request_rereads()) {
+      if (runtime_.get_time() >= end_time) cursor = UINT64_MAX;
+      co_await runtime_.sleep_for(kRereadPollInterval);
+    }
     proto::SurveyDamageResponse response;
+    response.set_next_segment_id(cursor);
+    if (cursor != 0) co_return response;
     response.set_incarnation(get_status().incarnation);
     response.mutable_damaged_segment_ids()->Add(damaged_segment_ids_.begin(),
                                                 damaged_segment_ids_.end());

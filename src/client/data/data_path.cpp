@@ -141,7 +141,9 @@ Task<Result<Buffer>> DataPath::read_data(std::vector<proto::Extent> extents, uin
 }
 
 Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {
-  return components_->sender.wait_for_transfers(deadline);
+  const bool is_delivered = co_await components_->sender.wait_for_transfers(deadline);
+  co_await components_->context.segment_directory.wait_for_mismatch_reports(deadline);
+  co_return is_delivered;
 }
 
 PauseDetector& DataPath::get_pause_detector() { return components_->health.get_pause_detector(); }

@@ -20,6 +20,9 @@ class RemoteSegmentDirectory final : public SegmentDirectory {
   Task<Result<std::vector<proto::SegmentLayout>>> fetch_layouts(std::vector<SegmentId> segment_ids,
                                                                 Deadline deadline) override;
   void report_damage(SegmentId segment_id, bool has_checksum_mismatch) override;
+  Task<void> wait_for_mismatch_reports(Deadline deadline) override {
+    return damage_reporter_.wait_for_rewrite_reports(deadline);
+  }
   Task<Result<proto::WriteAdmission>> fetch_write_admission(PartitionId owner,
                                                             Deadline deadline) override;
 

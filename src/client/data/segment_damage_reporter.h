@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "io/runtime/sync.h"
 #include "io/runtime/task_scope.h"
 #include "protocol/routing/group_client.h"
 
@@ -16,6 +17,8 @@ class SegmentDamageReporter {
 
   // Returns at once. `needs_rewrite` is as in ReportDamageRequest.
   void report_damage(SegmentId segment_id, bool needs_rewrite = false);
+  // Waits for the reports with `needs_rewrite`. The storage nodes also make the others.
+  Task<void> wait_for_rewrite_reports(Deadline deadline);
 
  private:
   // The owner, and `needs_rewrite`.
@@ -26,6 +29,8 @@ class SegmentDamageReporter {
   Runtime& runtime_;
   GroupClient& group_client_;
   std::map<QueueKey, std::set<SegmentId>> queues_;
+  std::set<QueueKey> sending_keys_;
+  WaitQueue report_sent_;
   TaskScope tasks_;
 };
 

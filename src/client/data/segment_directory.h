@@ -26,6 +26,8 @@ class SegmentDirectory {
   // Asks the owner, in the background, to repair the segment. `has_checksum_mismatch` means that
   // a node returned wrong bytes instead of an error.
   virtual void report_damage(SegmentId segment_id, bool has_checksum_mismatch) = 0;
+  // Waits until the owners have the reports of checksum mismatches, which no node can notice.
+  virtual Task<void> wait_for_mismatch_reports(Deadline) { co_return; }
 
   // Returns what `owner` demands of writers that add to its backfill debt.
   virtual Task<Result<proto::WriteAdmission>> fetch_write_admission(PartitionId owner,

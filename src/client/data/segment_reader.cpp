@@ -121,9 +121,10 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
                           batch.stalled_shards, stall_policy);
     batch.stalled_shards = read.get_stalled_shards();
     attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
+    // A failed attempt may have an old layout, which explains a missing shard but no wrong one.
+    if (result || read.has_checksum_mismatch()) report_damage(segment_id, read);
     if (result) {
       if (read.has_impaired_shard()) layouts_.schedule_refresh(segment_id);
-      report_damage(segment_id, read);
       co_return result;
     }
     if (runtime.get_time() >= deadline) co_return result;

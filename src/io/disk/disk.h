@@ -42,6 +42,9 @@ struct OpenOptions {
 struct DiskUsage {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  // Both are 0 if the file system does not limit the number of files.
+  uint64_t inode_count = 0;
+  uint64_t available_inode_count = 0;
 };
 
 // One directory tree that this process owns. Paths are relative to its root, which is "". Methods

@@ -115,7 +115,8 @@ class LocalDisk final : public Disk {
     QFS_RETURN_IF_ERROR(
         check_system_call(::fstatvfs(lock_.get_number(), &statistics), "statvfs", root_));
     return DiskUsage{statistics.f_blocks * statistics.f_frsize,
-                     statistics.f_bavail * statistics.f_frsize};
+                     statistics.f_bavail * statistics.f_frsize, statistics.f_files,
+                     statistics.f_favail};
   }
 
   Result<std::unique_ptr<KeyValueStore>> open_key_value_store(const std::string& path) override {

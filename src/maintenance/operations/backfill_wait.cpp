@@ -30,6 +30,12 @@ bool has_lost_node(const proto::ClusterMap& earlier_map, const ClusterView& view
   });
 }
 
+bool continue_survey(const proto::SurveyDamageResponse& response,
+                     proto::SurveyDamageRequest& request) {
+  request.set_start_segment_id(response.next_segment_id());
+  return response.next_segment_id() != 0;
+}
+
 class BackfillWait {
  public:
   BackfillWait(GroupClient& group_client, ClusterView& view,
@@ -42,7 +48,8 @@ class BackfillWait {
     std::shared_ptr<const proto::ClusterMap> map;
     do {
       map = view_.get_map();
-      co_await wait_for_all_partitions();
+      while (!co_await wait_for_all_partitions()) {
+      }
       // Second, so that it covers the records of relocated fragments.
       co_await wait_for_voters(group_client_, view_, [this](std::string reason) {
         progress_ = {0, std::move(reason)};
@@ -72,7 +79,8 @@ class BackfillWait {
     // A node that does not answer then costs only one timeout.
     co_await run_concurrently(2, [&](size_t index) -> Task<void> {
       if (index == 0) {
-        responses = co_await survey_storage_nodes(rpc_client, view_, kSurveyDamage);
+        responses =
+            co_await survey_storage_nodes(rpc_client, view_, kSurveyDamage, {}, &continue_survey);
       } else {
         counts = co_await survey_fragment_counts(rpc_client, view_, view_.get_map()->epoch());
       }
@@ -94,14 +102,18 @@ class BackfillWait {
     co_return requests;
   }
 
-  Task<void> wait_for_all_partitions() {
+  // Returns false if the number of partitions has changed since the survey.
+  Task<bool> wait_for_all_partitions() {
+    progress_ = {0, "not every storage node has checked its fragment files"};
     const std::vector<proto::WaitForBackfillRequest> requests = co_await survey_damage();
+    progress_ = {0, "not every partition has answered"};
     std::set<PartitionId> complete_partitions;
     for (Duration interval = kFirstPollInterval;;
          interval = std::min(2 * interval, kMaxPollInterval)) {
       uint64_t remaining_segment_count = 0;
       const auto poll_partition = [&](PartitionId partition_id) -> Task<Result<void>> {
-        if (complete_partitions.contains(partition_id)) co_return Result<void>();
+        if (partition_id >= requests.size() || complete_partitions.contains(partition_id))
+          co_return Result<void>();
         QFS_CO_ASSIGN_OR_RETURN(
             const proto::WaitForBackfillResponse response,
             co_await call_partition(group_client_, partition_id, kWaitForBackfill,
@@ -117,7 +129,8 @@ class BackfillWait {
         co_return Result<void>();
       };
       const Result<void> result = co_await run_for_all_partitions(view_, poll_partition);
-      if (result) co_return;
+      if (view_.get_map()->partition_count() != requests.size()) co_return false;
+      if (result) co_return true;
       progress_ = {remaining_segment_count, result.error().message};
       report_progress_(progress_);
       co_await runtime_.sleep_for(interval);

@@ -10,11 +10,11 @@
 namespace quorumfs {
 
 // Sends `request` to each storage node that is not dead. Returns the responses that arrive in time.
+// The request is repeated while `prepare_next_request(response, request)` returns true.
 template <typename Request, typename Response>
-Task<std::map<NodeId, Response>> survey_storage_nodes(RpcClient& rpc_client,
-                                                      const ClusterView& view,
-                                                      Method<Request, Response> method,
-                                                      Request request = {}) {
+Task<std::map<NodeId, Response>> survey_storage_nodes(
+    RpcClient& rpc_client, const ClusterView& view, Method<Request, Response> method,
+    Request request = {}, bool (*prepare_next_request)(const Response&, Request&) = nullptr) {
   const auto map = std::shared_ptr(view.get_map());
   std::map<NodeId, Response> responses;
   co_await run_concurrently(map->nodes_size(), [&](int index) -> Task<void> {
@@ -22,10 +22,16 @@ Task<std::map<NodeId, Response>> survey_storage_nodes(RpcClient& rpc_client,
     if (!node.has_storage_role() || node.state() == proto::NODE_STATE_DEAD) co_return;
     // A node that is down may have returned since this version of the map.
     const Duration timeout = node.state() == proto::NODE_STATE_UP ? 3s : 1500ms;
-    Result<Response> response =
-        co_await rpc_client.call({node.address(), node.node_id()}, method, request,
-                                 rpc_client.get_runtime().get_time() + timeout);
-    if (response) responses[node.node_id()] = std::move(*response);
+    for (Request node_request = request;;) {
+      Result<Response> response =
+          co_await rpc_client.call({node.address(), node.node_id()}, method, node_request,
+                                   rpc_client.get_runtime().get_time() + timeout);
+      if (!response) co_return;
+      if (prepare_next_request != nullptr && prepare_next_request(*response, node_request))
+        continue;
+      responses[node.node_id()] = std::move(*response);
+      co_return;
+    }
   });
   co_return responses;
 }

@@ -13,11 +13,10 @@
 namespace quorumfs {
 namespace {
 
-constexpr size_t kMaxRequestCount = 65536;
 constexpr Duration kRequestInterval = 30s;
 // Summed over the 14 nodes.
 constexpr uint64_t kRequestedBytesPerSecond = 20 << 20;
-// A correction takes up to 2 s, and delays the scrub of its disk. The next pass continues.
+// A correction takes up to 2 s, and delays the scrub of its disk. The segment's owner continues.
 constexpr int kMaxMismatchCount = 1024;
 
 std::vector<proto::FragmentLocation> list_answering_primaries(const proto::SegmentLayout& layout,
@@ -33,14 +32,18 @@ std::vector<proto::FragmentLocation> list_answering_primaries(const proto::Segme
 }
 
 // Removes the `locations` that do not answer, which would delay each further read by a timeout.
-Task<void> fetch_all_digests(ParityComparison& comparison,
+// Returns true if all of them returned digests.
+Task<bool> fetch_all_digests(ParityComparison& comparison,
                              std::vector<proto::FragmentLocation>& locations) {
   const std::vector<proto::FragmentLocation> asked_locations = std::exchange(locations, {});
+  bool is_complete = true;
   co_await run_concurrently(asked_locations.size(), [&](size_t index) -> Task<void> {
     const Result<void> result =
         co_await comparison.fetch_digests(asked_locations[index], kNoDeadline);
+    if (!result) is_complete = false;
     if (!has_error(result, ErrorCode::kNoResponse)) locations.push_back(asked_locations[index]);
   });
+  co_return is_complete;
 }
 
 }  // namespace
@@ -70,7 +73,7 @@ Task<Result<proto::SegmentLayout>> ParityScrubber::fetch_layout(SegmentId segmen
 }
 
 void ParityScrubber::request_check(SegmentId segment_id) {
-  if (requested_segment_ids_.size() < kMaxRequestCount) requested_segment_ids_.insert(segment_id);
+  requested_segment_ids_.insert(segment_id);
   if (tasks_.get_task_count() == 0) tasks_.spawn(check_requested_segments());
 }
 
@@ -83,50 +86,58 @@ Task<void> ParityScrubber::check_requested_segments() {
   while (!requested_segment_ids_.empty()) {
     co_await runtime.sleep_for(kRequestInterval);
     for (const SegmentId segment_id : std::exchange(requested_segment_ids_, {})) {
-      if (!co_await compare_fragments(segment_id, throttle, /*requires_all_shards=*/true)) {
-        requested_segment_ids_.insert(segment_id);
-      }
+      const ComparisonResult result =
+          co_await compare_fragments(segment_id, throttle, Purpose::kRequestedCheck);
+      if (!result.is_complete) requested_segment_ids_.insert(segment_id);
     }
   }
 }
 
 Task<void> ParityScrubber::check_segment(SegmentId segment_id, ScrubThrottle throttle) {
-  co_await compare_fragments(segment_id, std::move(throttle), /*requires_all_shards=*/false);
+  co_await compare_fragments(segment_id, std::move(throttle), Purpose::kScrub);
 }
 
-Task<bool> ParityScrubber::compare_fragments(SegmentId segment_id, ScrubThrottle throttle,
-                                             bool requires_all_shards) {
+Task<bool> ParityScrubber::verify_segment(SegmentId segment_id, ScrubThrottle throttle) {
+  const ComparisonResult result =
+      co_await compare_fragments(segment_id, std::move(throttle), Purpose::kVerification);
+  co_return result.is_complete&& result.mismatch_count == 0;
+}
+
+Task<ParityScrubber::ComparisonResult> ParityScrubber::compare_fragments(SegmentId segment_id,
+                                                                         ScrubThrottle throttle,
+                                                                         Purpose purpose) {
   const Result<proto::SegmentLayout> layout = co_await fetch_layout(segment_id);
   if (!layout) {
     QFS_LOG_WARNING("cannot check the parity of segment_id={:016x}: {}", segment_id,
                     format_error(layout.error()));
-    co_return false;
+    co_return ComparisonResult{};
   }
-  if (layout->locations().empty()) co_return true;
+  if (layout->locations().empty()) co_return ComparisonResult{.is_complete = true};
   const SegmentSnapshot snapshot = co_await prober_.probe_segment(*layout);
   std::vector<proto::FragmentLocation> locations = list_answering_primaries(*layout, snapshot);
   const RangeSet recoverable_ranges = snapshot.get_ranges_with_shards(kDataShardCount);
   const auto is_complete = [&](const proto::FragmentLocation& location) {
     return snapshot.get_missing_ranges(location, recoverable_ranges).empty();
   };
-  if (requires_all_shards && std::ranges::count_if(locations, is_complete) < kShardCount)
-    co_return false;
+  ComparisonResult outcome{.is_complete =
+                               std::ranges::count_if(locations, is_complete) == kShardCount};
+  if (purpose != Purpose::kScrub && !outcome.is_complete) co_return outcome;
 
-  int mismatch_count = 0;
   for (RangeSet ranges :
        split_into_scrub_reads(snapshot.get_ranges_with_shards(kDataShardCount + 1))) {
     while (!ranges.empty() && locations.size() > kDataShardCount) {
       co_await throttle(locations.size() * get_scrub_charge(ranges));
       ParityComparison comparison(rpc_client_, view_, segment_id, ranges);
-      co_await fetch_all_digests(comparison, locations);
+      if (!co_await fetch_all_digests(comparison, locations)) outcome.is_complete = false;
       if (!comparison.has_redundant_shard()) break;
       checked_bytes_counter_.Increment(static_cast<double>(ranges.get_total_length()));
       const std::optional<ParityMismatch> mismatch = comparison.find_mismatch();
       if (!mismatch) break;
-      if (++mismatch_count == 1) damage_reporter_.report_damage(segment_id, /*needs_rewrite=*/true);
+      if (++outcome.mismatch_count == 1 && purpose != Purpose::kVerification)
+        damage_reporter_.report_damage(segment_id, /*needs_rewrite=*/true);
       if (locations.size() < kShardCount) {
-        request_check(segment_id);
-        co_return false;
+        if (purpose != Purpose::kVerification) request_check(segment_id);
+        co_return outcome;
       }
       const Range block = get_block_at(mismatch->block_offset);
       const Result<void> result =
@@ -135,11 +146,11 @@ Task<bool> ParityScrubber::compare_fragments(SegmentId segment_id, ScrubThrottle
         QFS_LOG_WARNING("cannot correct segment_id={:016x} at offset {}: {}", segment_id,
                         block.begin, format_error(result.error()));
       }
-      if (mismatch_count == kMaxMismatchCount) co_return true;
+      if (outcome.mismatch_count == kMaxMismatchCount) co_return outcome;
       ranges.remove(RangeSet({0, block.end}));
     }
   }
-  co_return locations.size() == kShardCount;
+  co_return outcome;
 }
 
 }  // namespace quorumfs

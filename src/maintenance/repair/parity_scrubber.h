@@ -9,8 +9,8 @@
 
 namespace quorumfs {
 
-// Checks, for the scrubbers of a storage node, that a segment's fragments form a codeword. Its
-// arguments must outlive it.
+// Checks, for a storage node's scrubbers or a segment's owner, that its fragments form a codeword.
+// Its arguments must outlive it.
 class ParityScrubber {
  public:
   ParityScrubber(RpcClient& rpc_client, GroupClient& group_client, ClusterView& view,
@@ -22,13 +22,22 @@ class ParityScrubber {
   Task<void> check_segment(SegmentId segment_id, ScrubThrottle throttle);
   // Checks the segment in the background once it has 14 shards. A restart leaves it to the scrub.
   void request_check(SegmentId segment_id);
+  // Like check_segment(), but reports nothing. Returns true if the segment has 14 complete shards,
+  // which are all readable and form a codeword, or if it has been reclaimed.
+  Task<bool> verify_segment(SegmentId segment_id, ScrubThrottle throttle);
 
  private:
+  struct ComparisonResult {
+    // All 14 shards were compared in their entirety.
+    bool is_complete = false;
+    int mismatch_count = 0;
+  };
+  enum class Purpose { kScrub, kRequestedCheck, kVerification };
+
   Task<void> check_requested_segments();
-  // Returns true if it compared all 14 shards. With `requires_all_shards`, it skips a segment that
-  // lacks any.
-  Task<bool> compare_fragments(SegmentId segment_id, ScrubThrottle throttle,
-                               bool requires_all_shards);
+  // Only the scrub compares a segment that lacks shards.
+  Task<ComparisonResult> compare_fragments(SegmentId segment_id, ScrubThrottle throttle,
+                                           Purpose purpose);
   Task<Result<proto::SegmentLayout>> fetch_layout(SegmentId segment_id);
 
   RpcClient& rpc_client_;

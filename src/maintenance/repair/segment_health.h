@@ -66,6 +66,8 @@ struct SegmentHealth {
   bool may_have_invisible_backup_data = false;
   // The unsealed segment may have lost every shard of a range, which only the references can show.
   bool needs_reference_check = false;
+  // A damage report awaits the DamageVerifier, so one shard may be wrong.
+  bool is_suspect = false;
   // Preliminary while a check runs. Reports use `redundancy`.
   int lowest_shard_count = kShardCount;
   // False until a check if the segment was pending under an earlier leader, or reported as damaged.

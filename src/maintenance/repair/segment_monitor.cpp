@@ -118,6 +118,7 @@ SegmentMonitor::SegmentMonitor(const LeaderContext& context, EpochTracker& epoch
       scheduler_(context, prober_, sweeper,
                  std::bind_front(&SegmentMonitor::handle_job_completion, this)),
       planner_(context, epochs, prober_, scheduler_),
+      verifier_(context, std::bind_front(&SegmentMonitor::request_check, this)),
       tasks_(context.runtime) {
   context_.table.set_pending_observer(
       std::bind_front(&SegmentMonitor::handle_pending_segment, this));
@@ -130,7 +131,10 @@ SegmentMonitor::~SegmentMonitor() { context_.table.set_pending_observer(nullptr)
 
 void SegmentMonitor::request_check(SegmentId segment_id) {
   TrackedSegment* segment = track_segment(segment_id);
-  if (segment == nullptr) return waits_.record_deletion(segment_id);
+  if (segment == nullptr) {
+    verifier_.forget_segment(segment_id);
+    return waits_.record_deletion(segment_id);
+  }
   segment->is_check_requested = true;
   schedule_check(segment_id, *segment, context_.runtime.get_time());
 }
@@ -361,6 +365,7 @@ Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
     schedule_check(segment_id, segment, due_time);
   } else {
     segments_.erase(segment_id);
+    verifier_.forget_segment(segment_id);
   }
 }
 
@@ -377,7 +382,10 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
   CheckedRedundancy redundancy = get_best_redundancy(record->layout());
-  SegmentSnapshot snapshot = co_await prober_.probe_record(*record);
+  // A wait needs the lengths of the files, also of a node that has not finished its survey.
+  SegmentSnapshot snapshot =
+      co_await (waits_.is_segment_awaited(segment_id) ? prober_.probe_segment(record->layout())
+                                                      : prober_.probe_record(*record));
   keep_answering_nodes(snapshot, redundancy);
   co_await wait_for_turn();
   SegmentAssessment assessment(*record, std::move(snapshot));
@@ -413,12 +421,22 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
     health.needs_reference_check = !record->is_sealed();
   }
   co_await resolve_undecided_ranges(*record, is_closed, assessment, health);
+  health.is_suspect = verifier_.is_segment_suspect(*record) && recoverable_bytes > 0;
+  const bool has_all_shards = std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
+  if (health.is_suspect) {
+    // Late shards of further writes could postpone the verification, and the rewrite needs it too.
+    if (!is_closed) epochs_.request_closure(segment_id);
+    if (has_all_shards) verifier_.start_verification(*record);
+    health.lowest_shard_count = std::min(health.lowest_shard_count, kShardCount - 1);
+  }
   redundancy.shard_count = health.lowest_shard_count;
   health.redundancy = std::move(redundancy);
   current = context_.table.find_segment(segment_id);
   health.is_redundancy_known = !current || current->damage_stamp() == record->damage_stamp();
-  waits_.record_check(segment_id, wait_generation, assessment);
-  if (is_closed && (is_complete(assessment) || can_retire_locations(*record, assessment))) {
+  if (!health.is_suspect) waits_.record_check(segment_id, wait_generation, assessment);
+  // A seal resolves the damage report, unless the segment is incomplete.
+  if (is_closed &&
+      (is_complete(assessment) ? !health.is_suspect : can_retire_locations(*record, assessment))) {
     co_await seal_segment(*record, assessment);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();
@@ -582,7 +600,8 @@ std::string SegmentMonitor::describe_health(SegmentId segment_id) const {
   if (health.may_have_invisible_backup_data) {
     return "may have data of a retained backup on nodes or disks that are unavailable";
   }
-  if (health.incomplete_fragments.empty()) return "is being checked";
+  if (health.incomplete_fragments.empty())
+    return health.is_suspect ? "may have a wrong or unreadable shard" : "is being checked";
   const auto& [shard_index, fragment] = *health.incomplete_fragments.begin();
   const proto::NodeRecord* node = context_.view.find_node(fragment.node_id);
   std::string state = "is being rebuilt";

@@ -6,6 +6,7 @@
 
 #include "io/runtime/admission_queue.h"
 #include "maintenance/repair/backfill_waits.h"
+#include "maintenance/repair/damage_verifier.h"
 #include "maintenance/repair/rebuild_planner.h"
 
 namespace quorumfs {
@@ -113,6 +114,7 @@ class SegmentMonitor {
   TimePoint tick_origin_;
   RebuildScheduler scheduler_;
   RebuildPlanner planner_;
+  DamageVerifier verifier_;
   TaskScope tasks_;
 };
 

@@ -122,9 +122,11 @@ Task<Result<proto::Empty>> handle_report_damage(Replica& replica, Partition& par
   proto::SegmentUpdate change;
   if (request.needs_rewrite()) {
     change.mutable_request_rewrite();
-  } else {
-    change.mutable_report_damage();
+    QFS_CO_RETURN_IF_ERROR(
+        co_await update_segments(replica, request.segment_ids(), change, context.deadline));
   }
+  // Second, so that the check which it starts sees `needs_rewrite`.
+  change.mutable_report_damage();
   co_return co_await update_segments(replica, request.segment_ids(), change, context.deadline);
 }
 

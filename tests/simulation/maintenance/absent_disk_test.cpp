@@ -53,6 +53,18 @@ class AbsentDiskTest : public MaintenanceFixture {
   }
 };
 
+TEST_F(AbsentDiskTest, RebuiltCopyOrItsOriginalIsDeletedAfterTheDiskReturns) {
+  const std::vector<int> nodes = start_with_file("file");
+  close_segments();
+  const uint64_t stored_bytes = get_stored_bytes();
+  restart_nodes({nodes[0]}, /*lacks_used_disks=*/true);
+  get_value(wait_for_backfill(1min));
+  restart_nodes({nodes[0]}, /*lacks_used_disks=*/false);
+  EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == stored_bytes; }, 1min));
+  crash_nodes({nodes.begin() + 1, nodes.begin() + 5});
+  EXPECT_TRUE(are_files_intact());
+}
+
 TEST_F(AbsentDiskTest, SealCoversReferencedRangesThatNoNodeLists) {
   const std::vector<int> nodes = start_with_file("old");
   restart_nodes(nodes, /*lacks_used_disks=*/true);

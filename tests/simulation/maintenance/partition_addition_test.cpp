@@ -9,6 +9,7 @@
 #include "client/snapshots/snapshots.h"
 #include "client/volumes/volumes.h"
 #include "cluster/partition_counts.h"
+#include "maintenance/operations/backfill_wait.h"
 #include "protocol/controller_methods.h"
 #include "protocol/replication_methods.h"
 #include "simulation/maintenance/administration_fixture.h"
@@ -94,6 +95,36 @@ TEST_F(PartitionAdditionTest, OwnerWithAnOldMapKeepsASegmentOfTheAddedPartition)
 
   freeze_member_maps(1);
   remove_file("file");
+  EXPECT_TRUE(wait_for_deletion(segment_id));
+}
+
+TEST_F(PartitionAdditionTest, BackfillWaitContinuesWithAnAddedPartition) {
+  start_cluster(kShardCount);
+  crash_nodes({options_.metadata_node_count});
+  append_to_file("file", 100'000);
+  std::optional<Result<void>> result;
+  TaskScope scope(simulator_.get_host("administrator"));
+  scope.spawn(detail::store_result(
+      quorumfs::wait_for_backfill(*group_client_, get_view(), simulator_.get_time() + 10min,
+                                  [](const BackfillProgress&) {}),
+      result));
+  simulator_.run_for(10s);
+  add_partition();
+  simulator_.run_for(5s);
+  ASSERT_FALSE(result);
+  start_nodes({options_.metadata_node_count});
+  ASSERT_TRUE(wait_until([&] { return result.has_value(); }, 1min));
+  EXPECT_TRUE(is_ok(*result));
+}
+
+TEST_F(PartitionAdditionTest, EarlierBackupRetainsNoSegmentOfAnAddedPartition) {
+  options_.node.controller.epoch_interval = 100h;
+  start_cluster(kShardCount);
+  get_value(write_backup_file("backup"));
+  add_partition();
+  const SegmentId segment_id = write_segment(kAdded, {{"file", kAdded}});
+  remove_file("file");
+  close_open_segments();
   EXPECT_TRUE(wait_for_deletion(segment_id));
 }
 

@@ -92,6 +92,33 @@ TEST_F(DiskFaultTest, ScrubberReportsPersistentReadErrorAndDropsNothing) {
   EXPECT_TRUE(is_ok(read(kTenBlocks)));
 }
 
+TEST_F(DiskFaultTest, ReadErrorsOfManyFragmentsAreAllReported) {
+  constexpr uint32_t kFragmentCount = 300;
+  constexpr Range kFirstBlock{0, kBlockLength};
+  options.scrub_bytes_per_second = 0;
+  get_value(start_node());
+  for (uint32_t i = 0; i < kFragmentCount; ++i) get_value(write(kFirstBlock, get_key(i)));
+  wait_for_checkpoint();
+  for (uint32_t i = 0; i < kFragmentCount; ++i) {
+    get_disk().fail_file_reads(get_fragment_path(get_key(i)), 0, 1);
+    EXPECT_TRUE(is_error(read(kFirstBlock, get_key(i)), ErrorCode::kIoError));
+  }
+  simulator.run_for(70s);
+  EXPECT_EQ(std::set(damaged_segments.begin(), damaged_segments.end()).size(), kFragmentCount);
+}
+
+TEST_F(DiskFaultTest, ReadErrorThatFollowsATransientOneIsReported) {
+  options.scrub_bytes_per_second = 0;
+  store_range(kTenBlocks);
+  for (const uint64_t block : {0, 5}) {
+    get_disk().fail_file_reads(get_fragment_path(kKey), block * kPageLength,
+                               block * kPageLength + 1);
+    EXPECT_TRUE(is_error(read(get_block_at(block * kBlockLength)), ErrorCode::kIoError));
+  }
+  simulator.run_for(70s);
+  EXPECT_THAT(damaged_segments, ElementsAre(kKey.segment_id));
+}
+
 TEST_F(DiskFaultTest, ReadErrorDuringRecoveryKeepsAnAcknowledgedDirectWrite) {
   get_value(start_node());
   ASSERT_TRUE(is_ok(write({0, 100'000})));

@@ -18,8 +18,14 @@ class LostFileTest : public testing::Test, public StorageCluster {
   }
 
   proto::SurveyDamageResponse survey_damage() {
-    return get_value(
-        run(rpc_client.call(get_client().peer, kSurveyDamage, {}, get_client().get_deadline())));
+    proto::SurveyDamageResponse response;
+    do {
+      proto::SurveyDamageRequest request;
+      request.set_start_segment_id(response.next_segment_id());
+      response = get_value(run(
+          rpc_client.call(get_client().peer, kSurveyDamage, request, get_client().get_deadline())));
+    } while (response.next_segment_id() != 0);
+    return response;
   }
 
   const std::string path_ = get_fragment_path(kKey);
@@ -66,6 +72,20 @@ TEST_F(LostFileTest, SurveyListsEachDamagedSegmentOrHasANewIncarnation) {
   damage_segment(256);
   EXPECT_EQ(survey_damage().damaged_segment_ids_size(), 0);
   EXPECT_NE(survey_damage().incarnation(), incarnation);
+}
+
+TEST_F(LostFileTest, SurveyFindsALostFileAmongThousands) {
+  constexpr uint32_t kFileCount = 3000;
+  const auto get_key = [](uint32_t counter) {
+    return FragmentKey{make_segment_id(1, 3, counter), 0};
+  };
+  for (uint32_t i = 0; i < kFileCount; ++i) get_value(write({0, kBlockLength}, get_key(i)));
+  wait_for_checkpoint();
+  for (const uint32_t counter : {0U, kFileCount / 3, 2 * kFileCount / 3, kFileCount - 1}) {
+    get_value(get_disk().remove_file(get_fragment_path(get_key(counter))));
+    EXPECT_THAT(survey_damage().damaged_segment_ids(),
+                testing::Contains(get_key(counter).segment_id));
+  }
 }
 
 TEST_F(LostFileTest, DirectWriteDoesNotHideADeletion) {
