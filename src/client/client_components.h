@@ -50,8 +50,8 @@ struct Client::Components {
   MetadataCache cache;
   PublishedTreeCache published_trees{runtime, cluster_view, session, options.operation_timeout};
   FinalExtentCache final_extents{runtime, cluster_view, session, published_trees};
-  WriterRegistry writer_registry{runtime, session, options.operation_timeout};
   LockManager lock_manager;
+  WriterRegistry writer_registry{runtime, session, lock_manager, options.operation_timeout};
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;
   FileWriter writer;

@@ -1,6 +1,7 @@
 #include "client/immutable/writer_registry.h"
 
 #include "client/attribute_conversion.h"
+#include "client/lock_manager.h"
 #include "client/overload_retry.h"
 #include "protocol/writer_timing.h"
 
@@ -74,17 +75,18 @@ Task<bool> WriterRegistry::wait_for_all_releases(Deadline deadline) {
   return release_finished_.wait_until([this] { return pending_release_count_ == 0; }, deadline);
 }
 
-Task<Result<FileHandle>> WriterRegistry::recreate_frozen_file(FileHandle handle) {
+Task<Result<FileAttributes>> WriterRegistry::recreate_frozen_file(FileHandle handle) {
   co_await wait_for_release(handle);
   Result<FileAttributes> current =
       co_await send_action(handle, proto::WRITER_ACTION_RECREATE_FROZEN);
-  // Another client has recreated it first, and may have frozen that generation too.
-  if (has_error(current, ErrorCode::kFileGone)) {
-    current = co_await send_action({handle.inode_id, 0}, proto::WRITER_ACTION_RECREATE_FROZEN);
+  if (current) add_writer(current->handle, Registration::kPossible);
+  if (has_error(current, ErrorCode::kOutcomeUnknown)) {
+    // Its registration would keep the file from freezing until kWriterTimeout.
+    const FileHandle next_handle{handle.inode_id, handle.generation + 1};
+    add_writer(next_handle, Registration::kPossible);
+    remove_writer(next_handle);
   }
-  QFS_CO_RETURN_IF_ERROR(current);
-  add_writer(current->handle, Registration::kPossible);
-  co_return current->handle;
+  co_return current;
 }
 
 Task<Result<FileAttributes>> WriterRegistry::freeze_idle_file(FileHandle handle) {
@@ -102,9 +104,13 @@ Task<Result<FileAttributes>> WriterRegistry::send_action(FileHandle handle,
   update.set_inode_id(handle.inode_id);
   update.set_generation(handle.generation);
   update.set_action(action);
-  QFS_CO_ASSIGN_OR_RETURN(
-      const proto::MutationResponse response,
-      co_await session_.send_mutation(std::move(request), runtime_.get_time() + timeout_));
+  const Deadline deadline = runtime_.get_time() + timeout_;
+  // A lost lock fences only a change of the contents.
+  Task<Result<proto::MutationResponse>> mutation =
+      action == proto::WRITER_ACTION_RECREATE_FROZEN
+          ? locks_.send_mutation(std::move(request), deadline)
+          : session_.send_mutation(std::move(request), deadline);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::MutationResponse response, co_await mutation);
   co_return to_file_attributes(response.attributes());
 }
 

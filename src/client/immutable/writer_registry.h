@@ -10,6 +10,8 @@
 
 namespace quorumfs {
 
+class LockManager;
+
 // What an earlier mutation has done. One on an existing file can be overtaken by this client's own
 // release of it.
 enum class Registration { kNone, kPossible, kConfirmed };
@@ -18,8 +20,13 @@ enum class Registration { kNone, kPossible, kConfirmed };
 // its last close. See docs/design/immutable-files.md.
 class WriterRegistry {
  public:
-  WriterRegistry(Runtime& runtime, MetadataSession& session, Duration operation_timeout)
-      : runtime_(runtime), session_(session), timeout_(operation_timeout), scope_(runtime) {}
+  WriterRegistry(Runtime& runtime, MetadataSession& session, LockManager& locks,
+                 Duration operation_timeout)
+      : runtime_(runtime),
+        session_(session),
+        locks_(locks),
+        timeout_(operation_timeout),
+        scope_(runtime) {}
 
   // Counts one open. It sends no request.
   void add_writer(FileHandle handle, Registration registration = Registration::kNone);
@@ -37,9 +44,9 @@ class WriterRegistry {
   Task<bool> wait_for_release(FileHandle handle);
   Task<bool> wait_for_all_releases(Deadline deadline);
 
-  // Recreates the file if it is frozen. Returns its current generation, after add_writer().
-  // Errors: kFileGone (it was deleted), kNotPermitted (it is published).
-  Task<Result<FileHandle>> recreate_frozen_file(FileHandle handle);
+  // Recreates the file if its generation `handle` is frozen. Returns the resulting generation,
+  // after add_writer(). Errors: kFileGone (`handle` has ended), kNotPermitted (it is published).
+  Task<Result<FileAttributes>> recreate_frozen_file(FileHandle handle);
   // Freezes a write-once file unless it is empty or has a writer.
   Task<Result<FileAttributes>> freeze_idle_file(FileHandle handle);
 
@@ -69,6 +76,7 @@ class WriterRegistry {
 
   Runtime& runtime_;
   MetadataSession& session_;
+  LockManager& locks_;
   const Duration timeout_;
   // Each entry has one task of maintain_registration().
   std::map<FileHandle, std::shared_ptr<File>> files_;

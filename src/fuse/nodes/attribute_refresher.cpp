@@ -418,7 +418,7 @@ void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t 
   MountNode& node = *context_.nodes.get_node(node_id);
   context_.session.discard_earlier_attribute_replies(node_id);
   fuse_entry_param entry{.ino = node_id,
-                         .generation = node.handle.generation,
+                         .generation = node.get_kernel_generation(),
                          .attr = to_stat(context_, node.kernel_attributes.get_latest())};
   entry.attr.st_size = node.kernel_attributes.get_expected_size();
   if (opcode == FUSE_GETATTR) {
@@ -441,7 +441,7 @@ void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {
   refresh.sent_status = to_stat(context_, attributes);
   ++node.lookup_count;
   const fuse_entry_param entry{
-      .ino = node.node_id, .generation = node.handle.generation, .attr = refresh.sent_status};
+      .ino = node.node_id, .generation = node.get_kernel_generation(), .attr = refresh.sent_status};
   fuse_reply_entry(request, &entry);
 }
 

@@ -137,7 +137,7 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
                                    : 0;
   node.dentry.may_have_cached_entry |= cache_seconds > 0;
   return {.ino = selection.node_id,
-          .generation = node.handle.generation,
+          .generation = node.get_kernel_generation(),
           .attr = to_stat(context, latest),
           .attr_timeout = cache_seconds,
           .entry_timeout = cache_seconds};

@@ -40,17 +40,59 @@ std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attrib
   return node;
 }
 
-std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes,
-                                               bool is_temporary) {
-  fuse_ino_t node_id = make_persistent_node_id(attributes.handle);
-  if (is_temporary || node_id == 0 || nodes_by_id_.contains(node_id)) node_id = next_node_id_++;
+std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes) {
+  std::shared_ptr<MountNode> node = find_reserved_node(attributes.handle.inode_id);
+  if (node && advance_generation(*node, attributes.handle)) return node;
+  node = add_detached_node(attributes, make_persistent_node_id(attributes.handle));
+  nodes_by_handle_[node->handle].push_back(node);
+  return node;
+}
+
+std::shared_ptr<MountNode> NodeTable::add_private_node(const FileAttributes& attributes) {
+  const FileHandle next_handle{attributes.handle.inode_id, attributes.handle.generation + 1};
+  std::shared_ptr<MountNode> node =
+      add_detached_node(attributes, make_persistent_node_id(next_handle));
+  node->mapping.has_private_pages = true;
+  node->reservation.kernel_generation = next_handle.generation;
+  return node;
+}
+
+std::shared_ptr<MountNode> NodeTable::add_detached_node(const FileAttributes& attributes,
+                                                        fuse_ino_t persistent_id) {
+  const fuse_ino_t node_id =
+      persistent_id == 0 || nodes_by_id_.contains(persistent_id) ? next_node_id_++ : persistent_id;
   auto node = std::make_shared<MountNode>(MountNode{.node_id = node_id,
                                                     .handle = attributes.handle,
                                                     .mode = attributes.mode,
                                                     .symlink_target = attributes.symlink_target});
   nodes_by_id_[node->node_id] = node;
-  nodes_by_handle_[node->handle].push_back(node);
   return node;
+}
+
+void NodeTable::reserve_node(MountNode& node) {
+  if (const std::shared_ptr<MountNode> previous = find_reserved_node(node.handle.inode_id))
+    end_reservation(*previous);
+  node.reservation.is_reserved = true;
+  reserved_node_ids_[node.handle.inode_id] = node.node_id;
+}
+
+void NodeTable::end_reservation(MountNode& node) {
+  if (std::exchange(node.reservation.is_reserved, false))
+    reserved_node_ids_.erase(node.handle.inode_id);
+}
+
+bool NodeTable::advance_generation(MountNode& node, FileHandle handle) {
+  if (!node.reservation.is_reserved || !node.may_change_generation() ||
+      handle.generation <= node.handle.generation || find_node(handle)) {
+    return false;
+  }
+  erase_handle(node);
+  node.reservation.kernel_generation = node.get_kernel_generation();
+  node.handle = handle;
+  node.mapping.has_private_pages = node.mapping.has_final_pages = false;
+  node.write_buffer.reset();
+  nodes_by_handle_[handle].push_back(get_node(node.node_id));
+  return true;
 }
 
 fuse_ino_t NodeTable::add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry) {
@@ -69,11 +111,16 @@ void NodeTable::remove_references(fuse_ino_t node_id, uint64_t count) {
   node->lookup_count -= std::min(count, node->lookup_count);
   if (node->lookup_count > 0) return;
   detach_node(*node);
+  end_reservation(*node);
   nodes_by_id_.erase(node->node_id);
 }
 
 void NodeTable::detach_node(const MountNode& node) {
   erase_entry(node);
+  erase_handle(node);
+}
+
+void NodeTable::erase_handle(const MountNode& node) {
   NodeList& nodes = nodes_by_handle_[node.handle];
   const auto position = std::ranges::find(nodes, node.node_id, &MountNode::node_id);
   if (position != nodes.end()) nodes.erase(position);
@@ -107,12 +154,18 @@ std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle) const {
 
 std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle, EntryKey entry) const {
   std::shared_ptr<MountNode> node = find_node_at_entry(entry);
-  return node && node->handle == handle ? node : find_node(handle);
+  return node && node->handle == handle && !node->mapping.has_private_pages ? node
+ : find_node(handle);
 }
 
 std::shared_ptr<MountNode> NodeTable::find_node_by_id(fuse_ino_t node_id) const {
   const auto found = nodes_by_id_.find(node_id);
   return found == nodes_by_id_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<MountNode> NodeTable::find_reserved_node(InodeId inode_id) const {
+  const auto found = reserved_node_ids_.find(inode_id);
+  return found == reserved_node_ids_.end() ? nullptr : get_node(found->second);
 }
 
 std::shared_ptr<MountNode> NodeTable::find_node_at_entry(EntryKey entry) const {
@@ -164,6 +217,9 @@ Result<void> NodeTable::decode_state(StateDecoder& decoder) {
   for (const fuse_ino_t node_id : attached_ids) {
     const std::shared_ptr<MountNode> node = get_node(node_id);
     nodes_by_handle_[node->handle].push_back(node);
+  }
+  for (const auto& [node_id, node] : nodes_by_id_) {
+    if (node->reservation.is_reserved) reserved_node_ids_[node->handle.inode_id] = node->node_id;
   }
   return {};
 }

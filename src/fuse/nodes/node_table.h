@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <tuple>
 
 #include "client/file_types.h"
@@ -36,7 +37,7 @@ struct MappingState {
   bool may_have_cached_pages = false;
   // The file is frozen or published, and the kernel has its size and no older page.
   bool has_final_pages = false;
-  // The node was made for one open with O_RDWR. See FrozenFiles.
+  // The node was made for a truncation, and the readers of its generation have another one.
   bool has_private_pages = false;
   // The start of the last copy after which the kernel discards a page with other bytes.
   std::optional<TimePoint> unaligned_copy_time;
@@ -57,6 +58,28 @@ struct WriteState {
   std::optional<LastAppend> last_append;
 };
 
+// See NodeReservations.
+struct ReservationState {
+  auto get_state_fields() {
+    return std::tie(is_reserved, thread_ids, wait_deadline, deferred_open_handles,
+                    kernel_generation);
+  }
+
+  // The node takes the next later generation that the mount meets, if it may change its own.
+  bool is_reserved = false;
+  // Of the calls that have reserved the node. Other opens wait for them until `wait_deadline`.
+  std::set<pid_t> thread_ids;
+  TimePoint wait_deadline;
+  // The open files that do not depend on the node's generation yet.
+  std::set<uint64_t> deferred_open_handles;
+  // Of the node's first reply. Another value in a later one would make the kernel's inode unusable.
+  std::optional<uint64_t> kernel_generation;
+  // The OPEN requests in progress that are not deferred.
+  uint32_t pending_open_count = 0;
+  // The SETATTR of a call that has reserved the node is in progress.
+  bool is_truncating = false;
+};
+
 // One generation of an inode that the kernel knows. A new generation gets a new node id, because
 // the kernel would otherwise turn the old handles' errors into EIO.
 struct MountNode {
@@ -64,7 +87,14 @@ struct MountNode {
     return std::tie(node_id, handle, lookup_count, open_count, writer_count, mode, is_buffered,
                     precedes_rollback, may_be_temporary, symlink_target, kernel_attributes, dentry,
                     inode_lock_time, creator_thread_id, lock_owners, mapping, writes,
-                    stale_acl_expiry);
+                    stale_acl_expiry, reservation);
+  }
+  uint64_t get_kernel_generation() const {
+    return reservation.kernel_generation.value_or(handle.generation);
+  }
+  bool may_change_generation() const {
+    return open_count == reservation.deferred_open_handles.size() &&
+           reservation.pending_open_count == 0 && !precedes_rollback;
   }
 
   fuse_ino_t node_id = 0;
@@ -96,6 +126,7 @@ struct MountNode {
   // Present while the file is open for buffered writes.
   std::weak_ptr<WriteBuffer> write_buffer;
   WriteState writes;
+  ReservationState reservation;
 };
 
 // A handle of name_to_handle_at(2) holds a node id and 32 bits of the generation. A persistent node
@@ -114,8 +145,16 @@ class NodeTable {
   // Counts one more reference of the kernel to the node of `attributes`.
   std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
   // Adds a node without references. Only a directory may have several nodes.
-  // It gets the persistent id, unless that is in use or `is_temporary`.
-  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes, bool is_temporary = false);
+  // It gets the persistent id, unless that is in use. It can also be the inode's reserved node.
+  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
+  // Adds a detached node of a frozen generation, with the ids that the next one is likely to have.
+  std::shared_ptr<MountNode> add_private_node(const FileAttributes& attributes);
+  // An inode has at most one reserved node.
+  void reserve_node(MountNode& node);
+  void end_reservation(MountNode& node);
+  // Makes the reserved `node` that of `handle`, and returns true, if `handle` has none, its
+  // generation is later, and `node` may change its own.
+  bool advance_generation(MountNode& node, FileHandle handle);
   // Returns another id of `node`, for one reply. The kernel makes a separate inode for it.
   fuse_ino_t add_alias(const std::shared_ptr<MountNode>& node, EntryKey entry);
   // Makes `node` reachable only by its id. The next lookup of its inode adds another node.
@@ -133,6 +172,7 @@ class NodeTable {
   // The same, but it prefers the node at `entry`.
   std::shared_ptr<MountNode> find_node(FileHandle handle, EntryKey entry) const;
   std::shared_ptr<MountNode> find_node_by_id(fuse_ino_t node_id) const;
+  std::shared_ptr<MountNode> find_reserved_node(InodeId inode_id) const;
   std::shared_ptr<MountNode> find_node_at_entry(EntryKey entry) const;
   std::vector<std::shared_ptr<MountNode>> list_attached_nodes() const;
   // Returns the ids of `directory` and of the other nodes of its inode.
@@ -147,13 +187,17 @@ class NodeTable {
  private:
   using NodeList = absl::InlinedVector<std::shared_ptr<MountNode>, 1>;
 
+  std::shared_ptr<MountNode> add_detached_node(const FileAttributes& attributes,
+                                               fuse_ino_t persistent_id);
   void erase_entry(const MountNode& node);
+  void erase_handle(const MountNode& node);
 
   fuse_ino_t next_node_id_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<MountNode>> nodes_by_id_;
   absl::flat_hash_map<FileHandle, NodeList> nodes_by_handle_;
   absl::flat_hash_map<EntryKey, fuse_ino_t> node_ids_by_entry_;
   absl::flat_hash_map<fuse_ino_t, EntryKey> alias_entries_;
+  absl::flat_hash_map<InodeId, fuse_ino_t> reserved_node_ids_;
 };
 
 }  // namespace quorumfs

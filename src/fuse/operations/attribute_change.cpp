@@ -1,6 +1,7 @@
 #include "fuse/operations/attribute_change.h"
 
 #include "fuse/caller/path_calls.h"
+#include "fuse/immutable/write_once_truncation.h"
 #include "fuse/operations/acl_operations.h"
 
 namespace quorumfs {
@@ -79,6 +80,14 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
                                                      AttributeChanges changes,
                                                      bool has_descriptor) {
   MountContext& context = request.get_context();
+  if (const FileAttributes& latest = node.kernel_attributes.get_latest();
+      changes.size == 0 && !has_descriptor &&
+      (latest.may_need_recreation() || latest.has_final_contents() ||
+       context.frozen_files.get_reservations().has_reserved(request.get_caller().pid, node))) {
+    co_return co_await truncate_write_once_file(
+        request, context.nodes.get_node(node.node_id),
+        [&](FileHandle handle) { return apply_as_caller(request, node, handle, changes); });
+  }
   bool follows_lookup = node.open_count == 0;
   Result<FileAttributes> attributes = co_await apply_as_caller(request, node, node.handle, changes);
   if (has_descriptor) co_return attributes;

@@ -43,6 +43,8 @@ const FlagAttribute* find_flag_attribute(std::string_view name) {
 Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode& node) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
+  QFS_CO_RETURN_IF_ERROR(
+      co_await context.frozen_files.get_reservations().update_private_node(thread_id, node));
   const bool may_follow_create = node.creator_thread_id == thread_id;
   // After a write by another thread, the latest result would shrink the kernel's size.
   const auto has_latest_size = [&attributes = node.kernel_attributes] {
@@ -164,10 +166,6 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   Task<Result<FileAttributes>> change =
       apply_attribute_changes(request, *node, changes, has_descriptor);
   if (changes.size) change = run_truncation(context, *node, *changes.size, std::move(change));
-  if (changes.size == 0 && !has_descriptor) {
-    change =
-        context.frozen_files.finish_truncation(request.get_caller().pid, *node, std::move(change));
-  }
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await change);
   record_attributes(context, *node, attributes, request_time);
   // The truncation would have discarded the lost writes too.

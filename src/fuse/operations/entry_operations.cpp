@@ -18,8 +18,6 @@ namespace {
 // A faster lookup was answered from a read lease, which can answer the getattr after it too.
 constexpr Duration kMinRequestDuration = 50us;
 constexpr Duration kMaxFreezeWaitTime = 1s;
-// Bounds the repetitions of a lookup while other writers freeze and recreate the file.
-constexpr int kMaxRecreationCount = 100;
 
 Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryKey entry,
                                                   const std::string& name,
@@ -28,7 +26,8 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
   NodeSelector& selector = context.node_selector;
   const NodeSelector::Lookup lookup{request.get_caller().pid, entry, attributes,
                                     context.get_time()};
-  if (const auto selection = context.frozen_files.select_private_node(lookup)) co_return *selection;
+  if (const auto selection = co_await context.frozen_files.get_reservations().select_node(lookup))
+    co_return *selection;
   if (const auto directory = context.directory_relocator.find_directory(lookup.thread_id);
       directory && directory->handle == attributes.handle) {
     co_return selector.offer_move(lookup, *directory);
@@ -139,15 +138,6 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       co_return co_await reply_with_snapshot_directory(request, parent);
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
-  for (int attempt = 0;
-       attempt < kMaxRecreationCount && found.attributes && found.attributes->may_need_recreation();
-       ++attempt) {
-    QFS_CO_ASSIGN_OR_RETURN(const bool is_current,
-                            co_await context.frozen_files.prepare_repetition(
-                                request.get_caller().pid, *found.attributes));
-    if (is_current) break;
-    QFS_CO_ASSIGN_OR_RETURN(found, co_await fetch_entry(context, parent, name));
-  }
   if (!found.attributes) {
     const Duration timeout = std::max<Duration>(found.expiry_time - context.get_time(), 0s);
     co_return send_entry(request, {.ino = 0, .entry_timeout = to_seconds(timeout)});

@@ -1,8 +1,14 @@
 // Requests that open, create and close regular files.
+#include "fuse/operations/open_operations.h"
+
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include "client/immutable/writer_registry.h"
-#include "fuse/mount_context.h"
+#include "client/overload_retry.h"
+#include "client/transient_error.h"
+#include "client/volumes/write_space.h"
+#include "fuse/caller/open_calls.h"
+#include "fuse/immutable/write_once_truncation.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/direct_read.h"
 #include "fuse/writes/write_acknowledgement.h"
@@ -16,79 +22,111 @@ constexpr int kMaxCreateAttemptCount = 100;
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 bool is_readable(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 
-// One count of the WriterRegistry, from the start of an open until its OpenFile takes it over.
-class PendingWriter {
- public:
-  explicit PendingWriter(Client& client) : writers_(client.get_writer_registry()) {}
-  PendingWriter(const PendingWriter&) = delete;
-  ~PendingWriter() {
-    if (handle_) writers_.remove_writer(*handle_);
-  }
-
-  // Call it after WriterRegistry::add_writer().
-  Task<Result<bool>> ensure_registration(FileHandle handle) {
-    handle_ = handle;
-    return writers_.ensure_registration(handle);
-  }
-  bool take_count() { return std::exchange(handle_, {}).has_value(); }
-
- private:
-  WriterRegistry& writers_;
-  std::optional<FileHandle> handle_;
-};
-
 // The kernel writes a core dump one page at a time, and no program sees those writes return.
 bool is_core_dump(const KernelRequest& request, int flags) {
   constexpr int kCoreDumpFlags = O_CREAT | O_EXCL | O_NOFOLLOW;
   return (flags & kCoreDumpFlags) == kCoreDumpFlags && is_dumping_core(request.get_caller().pid);
 }
 
+// Returns whether the file's writes can be buffered, now or after its truncation.
+bool is_buffered_file(const MountContext& context, const FileAttributes& file) {
+  return !file.is_immutable &&
+         (file.may_need_recreation() || file.is_buffered || context.options.is_writeback);
+}
+
+// A buffer would delay a quota's or a full cluster's refusal until close(2), which many programs do
+// not check. So such an open must not discard the old contents, and its writes are not buffered.
+// Returns whether they may be. Errors: kNoSpace, kQuotaExceeded, those of a query.
+Task<Result<bool>> check_space_for_buffering(KernelRequest& request, FileAttributes file,
+                                             int flags) {
+  MountContext& context = request.get_context();
+  if (!is_writable(flags) || !is_buffered_file(context, file)) co_return true;
+  const Result<void> space = co_await check_write_space(context.client, file.handle.inode_id);
+  if (space) co_return true;
+  if (!is_space_refusal(space)) co_return Failure(space.error());
+  const bool discards_contents =
+      file.size > 0 &&
+      (co_await is_truncating_call(context.caller_inspector, request.get_caller().pid))
+          .value_or(file.is_frozen);
+  if (discards_contents) co_return Failure(space.error());
+  co_return false;
+}
+
 // Sets the fields of `file` for the reply that the caller sends next.
-void add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
-                   fuse_file_info& file, PendingWriter& writer, std::shared_ptr<void> watch,
-                   std::shared_ptr<void> mount_reference) {
+OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<MountNode>& node,
+                        fuse_file_info& file, std::shared_ptr<void> mount_reference) {
   MountContext& context = request.get_context();
   const RequestOrigin origin{node->handle.inode_id, request.get_caller().uid,
                              request.get_caller().pid};
   OpenFile open_file{.node = node,
                      .origin = origin,
-                     .is_registered_writer = writer.take_count(),
                      .is_core_dump = is_core_dump(request, file.flags),
-                     .watch = std::move(watch),
                      .mount_reference = std::move(mount_reference)};
   if ((file.flags & O_ACCMODE) == O_RDWR) {
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
-  }
-  const FileAttributes& attributes = node->kernel_attributes.get_latest();
-  // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.
-  const bool keeps_deleted_file =
-      is_readable(file.flags) && !context.nfs_gateway.is_server_thread(request.get_caller().pid);
-  if (keeps_deleted_file || attributes.allows_unlinked_writes || attributes.link_count == 0) {
-    open_file.claim = context.client.claim_file(node->handle);
   }
   if (is_writable(file.flags)) {
     open_file.is_writable = true;
     ++node->writer_count;
     context.client.prepare_for_writes();
   }
-  if (is_writable(file.flags) && may_buffer_writes(context, open_file) &&
-      (file.flags & (O_DSYNC | O_DIRECT)) == 0) {
-    open_file.write_buffer = acquire_write_buffer(context, *node, origin);
-    if (open_file.is_core_dump) open_file.write_buffer->enable_commit_delay();
-  }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
   node->dentry.recent_lookup.reset();
   // The page cache would split writes and serve reads without validation.
   file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages ||
-                   needs_serial_requests(context, file.flags);
+                   node->reservation.is_reserved || needs_serial_requests(context, file.flags);
   file.fh = context.next_open_handle++;
-  context.open_files[file.fh] = std::move(open_file);
   if (file.direct_io) context.session.allow_parallel_writes_in_next_reply();
+  return context.open_files[file.fh] = std::move(open_file);
+}
+
+// Sets the members of `file` that depend on its node's generation.
+void attach_generation(MountContext& context, OpenFile& file, int flags, PendingWriter& writer,
+                       std::shared_ptr<void> watch, bool has_space) {
+  MountNode& node = *file.node;
+  file.is_registered_writer = writer.take_count();
+  file.watch = std::move(watch);
+  const FileAttributes& attributes = node.kernel_attributes.get_latest();
+  // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.
+  const bool keeps_deleted_file =
+      is_readable(flags) && !context.nfs_gateway.is_server_thread(file.origin.thread_id);
+  if (keeps_deleted_file || attributes.allows_unlinked_writes || attributes.link_count == 0) {
+    file.claim = context.client.claim_file(node.handle);
+  }
+  if (is_writable(flags) && has_space && may_buffer_writes(context, file) &&
+      (flags & (O_DSYNC | O_DIRECT)) == 0) {
+    file.write_buffer = acquire_write_buffer(context, node, file.origin);
+    if (file.is_core_dump) file.write_buffer->enable_commit_delay();
+  }
+}
+
+// Leaves `writer` with a count of `file`, if the open needs one, or with none. Without a
+// registration, the handle's writes are not buffered.
+Task<void> register_after_change(const FileAttributes& file, int flags, PendingWriter& writer) {
+  if (is_writable(flags) && file.needs_writer_registration()) {
+    std::ignore = co_await writer.register_writer(file.handle);
+  } else {
+    writer.replace_count(std::nullopt);
+  }
+}
+
+// The request's change has been applied, so the request must neither run again nor give a definite
+// error. Errors: kOutcomeUnknown.
+Task<Result<std::shared_ptr<void>>> watch_changed_file(MountContext& context,
+                                                       FileAttributes& attributes) {
+  Result<std::shared_ptr<void>> watch = co_await retry_operation(
+      context.client.get_runtime(),
+      [&] { return context.open_file_updater.watch_file(attributes); },
+      [&](const Error& error) { return context.options.is_hard && is_transient_error(error); });
+  if (!watch) watch.error().code = ErrorCode::kOutcomeUnknown;
+  co_return watch;
 }
 
 void remove_open_file(MountContext& context, uint64_t open_handle) {
   if (context.open_files.size() == 1) context.session.get_clone().delay_removal();
-  const std::shared_ptr<MountNode> node = context.open_files.extract(open_handle).mapped().node;
+  const OpenFile file = std::move(context.open_files.extract(open_handle).mapped());
+  const std::shared_ptr<MountNode>& node = file.node;
+  context.frozen_files.get_reservations().record_release(*node, file.origin.thread_id, open_handle);
   if (--node->open_count > 0) return;
   node->creator_thread_id.reset();
   node->writes.truncation_filter = {};
@@ -112,9 +150,7 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
 }
 
 Task<Result<void>> register_writer(MountContext& context, MountNode& node, PendingWriter& writer) {
-  context.client.get_writer_registry().add_writer(node.handle);
-  QFS_CO_ASSIGN_OR_RETURN(const bool is_registered,
-                          co_await writer.ensure_registration(node.handle));
+  QFS_CO_ASSIGN_OR_RETURN(const bool is_registered, co_await writer.register_writer(node.handle));
   if (is_registered) co_return {};
   // The file has probably frozen since its lookup.
   const TimePoint request_time = context.get_time();
@@ -122,6 +158,23 @@ Task<Result<void>> register_writer(MountContext& context, MountNode& node, Pendi
   if (attributes) record_attributes(context, node, *attributes, request_time);
   if (is_transient_failure(attributes)) co_return Failure(attributes.error());
   co_return {};
+}
+
+// The file's generation is known only after the truncation that follows.
+KernelRequest::Handler defer_open(KernelRequest& request, std::shared_ptr<MountNode> node,
+                                  fuse_file_info file, bool has_space) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const std::shared_ptr<void> mount_reference =
+      co_await context.session.get_clone().acquire_reference(thread_id);
+  if (!mount_reference) co_return request.reply_unreachable_mount();
+  // The truncation drops the pages.
+  file.keep_cache = 1;
+  add_open_file(request, node, file, mount_reference);
+  context.frozen_files.get_reservations().defer_open(thread_id, *node,
+                                                     {file.fh, file.flags, has_space});
+  fuse_reply_open(request.get_raw_request(), &file);
+  co_return Result<void>{};
 }
 
 // The kernel has just fetched the attributes, and follows O_TRUNC with a setattr.
@@ -133,6 +186,18 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
+  QFS_CO_ASSIGN_OR_RETURN(const bool has_space,
+                          co_await check_space_for_buffering(
+                              request, node->kernel_attributes.get_latest(), file.flags));
+  NodeReservations& reservations = context.frozen_files.get_reservations();
+  if (co_await reservations.must_defer_open(request.get_caller().pid, *node, file.flags))
+    co_return co_await defer_open(request, node, file, has_space);
+  co_await reservations.wait_for_truncations(*node);
+  ++node->reservation.pending_open_count;
+  const absl::Cleanup end_open = [&] {
+    --node->reservation.pending_open_count;
+    reservations.notify_waiters();
+  };
   PendingWriter writer(context.client);
   if (is_writable(file.flags) && node->kernel_attributes.get_latest().needs_writer_registration()) {
     QFS_CO_RETURN_IF_ERROR(co_await register_writer(context, *node, writer));
@@ -142,7 +207,8 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
       co_await context.frozen_files.prepare_open(request.get_caller().pid, node, file.flags));
   if (has_final_contents) {
     file.keep_cache = 1;
-    add_open_file(request, node, file, writer, /*watch=*/nullptr, /*mount_reference=*/nullptr);
+    attach_generation(context, add_open_file(request, node, file, /*mount_reference=*/nullptr),
+                      file.flags, writer, /*watch=*/nullptr, has_space);
     fuse_reply_open(request.get_raw_request(), &file);
     co_return Result<void>{};
   }
@@ -169,53 +235,85 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.end_size_inflation(node));
   // Pages cannot be written after the last writer's release has cleared their recorded contents.
   if (node->writer_count == 0) file.keep_cache = 0;
-  add_open_file(request, node, file, writer, std::move(watch), mount_reference);
+  attach_generation(context, add_open_file(request, node, file, mount_reference), file.flags,
+                    writer, std::move(watch), has_space);
   fuse_reply_open(request.get_raw_request(), &file);
   co_return Result<void>{};
 }
 
+// The result of a CREATE, before its node exists.
+struct CreatedFile {
+  FileAttributes attributes;
+  bool has_space = true;
+};
+
 // Opens a file that another client created after the kernel's lookup. The kernel checks no
 // permissions on the result of a create; kFileGone makes it resolve the path again, and check them.
-Task<Result<FileAttributes>> open_existing_file(KernelRequest& request, InodeId directory_id,
-                                                const std::string& name, int flags) {
+// Errors: kNotFound if the file has changed during the attempt.
+Task<Result<CreatedFile>> open_existing_file(KernelRequest& request, InodeId directory_id,
+                                             const std::string& name, int flags,
+                                             PendingWriter& writer) {
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
                           co_await request.get_context().client.look_up_entry(directory_id, name));
   if (!file.is_regular_file() || !is_open_certainly_permitted(request.get_caller(), file, flags)) {
     co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
   }
-  MountContext& context = request.get_context();
-  if ((flags & O_TRUNC) == 0) {
-    if (!file.has_final_contents()) co_return file;
-    if ((flags & O_ACCMODE) == O_RDWR)
-      context.frozen_files.request_private_node(request.get_caller().pid, file.handle);
+  QFS_CO_ASSIGN_OR_RETURN(const bool has_space,
+                          co_await check_space_for_buffering(request, file, flags));
+  if (flags & O_TRUNC) {
+    Result<FileAttributes> emptied = co_await empty_generation(
+        request.get_context().client, file, writer,
+        [&](FileHandle handle) { return truncate_on_open(request, handle); });
+    if (file.may_need_recreation() &&
+        (has_error(emptied, ErrorCode::kNotPermitted) ||
+         (file.is_frozen && has_error(emptied, ErrorCode::kFileGone)))) {
+      emptied.error().code = ErrorCode::kNotFound;
+    }
+    QFS_CO_RETURN_IF_ERROR(emptied);
+    co_return CreatedFile{*emptied, has_space};
+  }
+  if (file.has_final_contents()) {
+    if ((flags & O_ACCMODE) == O_RDWR) co_return make_final_contents_error(file.handle.inode_id);
     co_return make_error(ErrorCode::kFileGone, "a frozen file appeared after the lookup");
   }
-  if (!file.may_need_recreation()) co_return co_await truncate_on_open(request, file.handle);
-  QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await context.frozen_files.recreate_file(
-                                                       request.get_caller().pid, file.handle));
-  co_return co_await truncate_on_open(request, handle);
+  if (is_writable(flags) && file.needs_writer_registration()) {
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_registered, co_await writer.register_writer(file.handle));
+    if (!is_registered)
+      co_return make_error(ErrorCode::kNotFound, "the file froze after its lookup");
+  }
+  co_return CreatedFile{file, has_space};
 }
 
-// It includes WriterRegistry::add_writer(), if `flags` and the result need that.
-Task<Result<FileAttributes>> create_or_open_file(KernelRequest& request, InodeId directory_id,
-                                                 const std::string& name, mode_t mode, int flags) {
-  Client& client = request.get_context().client;
+Task<Result<CreatedFile>> create_new_file(MountContext& context, InodeId directory_id,
+                                          std::string name, CreateMode mode,
+                                          const InodeTemplate& inode, PendingWriter& writer) {
+  Client& client = context.client;
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                          co_await client.create_file(directory_id, std::move(name), mode, inode));
+  if (inode.registers_writer && file.needs_writer_registration()) writer.replace_count(file.handle);
+  // An exceeded quota refuses the creation itself.
+  co_return CreatedFile{file, !is_buffered_file(context, file) ||
+                                  check_cluster_space(client, file.handle.inode_id).has_value()};
+}
+
+Task<Result<CreatedFile>> create_or_open_file(KernelRequest& request, InodeId directory_id,
+                                              const std::string& name, mode_t mode, int flags,
+                                              PendingWriter& writer) {
+  MountContext& context = request.get_context();
   InodeTemplate inode = make_inode_template(request, mode);
   inode.registers_writer = is_writable(flags);
   // KernelSession delivers FUSE_TMPFILE as FUSE_CREATE.
   if ((flags & O_TMPFILE) == O_TMPFILE) {
-    const std::string absent_name = fmt::format("{:016x}", client.get_runtime().get_random());
-    co_return co_await client.create_file(directory_id, absent_name, CreateMode::kUnnamed, inode);
+    const std::string absent_name =
+        fmt::format("{:016x}", context.client.get_runtime().get_random());
+    co_return co_await create_new_file(context, directory_id, absent_name, CreateMode::kUnnamed,
+                                       inode, writer);
   }
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    Result<FileAttributes> file =
-        co_await client.create_file(directory_id, name, CreateMode::kExclusive, inode);
+    Result<CreatedFile> file = co_await create_new_file(context, directory_id, name,
+                                                        CreateMode::kExclusive, inode, writer);
     if (!has_error(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL)) co_return file;
-    file = co_await open_existing_file(request, directory_id, name, flags);
-    if (file && is_writable(flags) && file->needs_writer_registration())
-      client.get_writer_registry().add_writer(file->handle);
-    if (flags & O_TRUNC)
-      request.get_context().frozen_files.end_repetition(request.get_caller().pid);
+    file = co_await open_existing_file(request, directory_id, name, flags, writer);
     if (!has_error(file, ErrorCode::kNotFound)) co_return file;
   }
   co_return make_error(ErrorCode::kFileGone, "the entry changed in each of {} attempts",
@@ -229,27 +327,23 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
       co_await context.session.get_clone().acquire_reference(request.get_caller().pid);
   if (!mount_reference) co_return request.reply_unreachable_mount();
   const TimePoint request_time = context.get_time();
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
-                          co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
-                                                       name, mode, file.flags));
   PendingWriter writer(context.client);
-  if (is_writable(file.flags) && attributes.needs_writer_registration()) {
-    // Without a registration, the handle's writes are not buffered.
-    std::ignore = co_await writer.ensure_registration(attributes.handle);
-  }
+  QFS_CO_ASSIGN_OR_RETURN(CreatedFile created,
+                          co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
+                                                       name, mode, file.flags, writer));
+  FileAttributes& attributes = created.attributes;
+  co_await register_after_change(attributes, file.flags, writer);
   std::shared_ptr<void> watch;
   if (is_readable(file.flags)) {
-    auto watched = co_await context.open_file_updater.watch_file(attributes);
-    // The creation has been applied, so the error must not be a definite one.
-    if (!watched) watched.error().code = ErrorCode::kOutcomeUnknown;
-    QFS_CO_ASSIGN_OR_RETURN(watch, std::move(watched));
+    QFS_CO_ASSIGN_OR_RETURN(watch, co_await watch_changed_file(context, attributes));
   }
   const fuse_entry_param entry =
       make_created_entry(request, {parent, name}, attributes, request_time);
   const std::shared_ptr<MountNode> node = context.nodes.get_node(entry.ino);
   // An update may otherwise reach the kernel before the creator applies this reply.
   if (watch) prepare_unconditional_reply(request, *node);
-  add_open_file(request, node, file, writer, std::move(watch), mount_reference);
+  attach_generation(context, add_open_file(request, node, file, mount_reference), file.flags,
+                    writer, std::move(watch), created.has_space);
   node->may_be_temporary = (file.flags & O_TMPFILE) == O_TMPFILE;
   node->creator_thread_id = request.get_caller().pid;
   if (file.flags & O_EXCL) {
@@ -297,6 +391,8 @@ Task<void> release_temporary_file(Client& client, const MountNode& node) {
 KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
   const OpenFile open_file = context.open_files.at(file.fh);
+  // The node can pass to the next generation once it is closed.
+  const FileHandle handle = open_file.node->handle;
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
@@ -313,8 +409,7 @@ KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_f
   }
   if (open_file.write_buffer || !unlocks.empty())
     co_await wait_for_buffered_writes(*open_file.node);
-  if (open_file.is_registered_writer)
-    context.client.get_writer_registry().remove_writer(open_file.node->handle);
+  if (open_file.is_registered_writer) context.client.get_writer_registry().remove_writer(handle);
   const auto lock_owners = open_file.node->lock_owners;
   for (const auto& [key, open_handle] : lock_owners) {
     if (open_handle != file.fh) continue;
@@ -339,6 +434,23 @@ void dispatch_close(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
 }
 
 }  // namespace
+
+Task<Result<void>> complete_deferred_open(MountContext& context,
+                                          NodeReservations::DeferredOpen open,
+                                          FileAttributes& attributes) {
+  const std::shared_ptr<MountNode> node = context.open_files.at(open.open_handle).node;
+  // Another client may have started a further generation before the truncation's response arrived.
+  if (attributes.handle != node->handle) attributes = node->kernel_attributes.get_latest();
+  PendingWriter writer(context.client);
+  co_await register_after_change(attributes, open.flags, writer);
+  std::shared_ptr<void> watch;
+  if (is_readable(open.flags)) {
+    QFS_CO_ASSIGN_OR_RETURN(watch, co_await watch_changed_file(context, attributes));
+  }
+  attach_generation(context, context.open_files.at(open.open_handle), open.flags, writer,
+                    std::move(watch), open.has_space);
+  co_return {};
+}
 
 bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& file, int flags) {
   if (caller.uid == 0) return true;

@@ -29,6 +29,8 @@ consteval size_t count_omitted_members() {
 static_assert(count_omitted_members<FileAttributes>() == 0);
 static_assert(count_omitted_members<MappingState>() == 0);
 static_assert(count_omitted_members<WriteState>() == 0);
+// No request is in progress during a handover.
+static_assert(count_omitted_members<ReservationState>() == 2);
 // `creation_predictor` is only a hint, and the open files restore `write_buffer`.
 static_assert(count_omitted_members<MountNode>() == 2);
 // The successor acquires `node`, `write_buffer`, `watch` and `mount_reference` again.
@@ -108,7 +110,7 @@ Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
     if (call.node) call.node = context.nodes.find_node_by_id(call.node->node_id);
   }
   context.snapshot_nodes.link_decoded_entries();
-  context.frozen_files.resume_timeouts();
+  context.frozen_files.release_legacy_writers();
   return {};
 }
 

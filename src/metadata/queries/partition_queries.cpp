@@ -153,6 +153,8 @@ Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& table
     const auto inode = find_readable_inode(tables, {inode_id, request.generation()}, buffer);
     proto::InodeAttributes& attributes = *response.add_attributes();
     if (!inode) continue;
+    if (request.checks_quotas())
+      QFS_RETURN_IF_ERROR(tables.quotas.check_write((*inode)->attributes()));
     attributes = export_attributes(**inode);
     attributes.set_inode_id(inode_id);
   }

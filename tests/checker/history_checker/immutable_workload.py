@@ -112,7 +112,11 @@ class ImmutableWorkload:
     def _view_frame(self, frame: int, interval: float) -> dict[str, object]:
         is_writable = random.random() < 0.2
         path = f"{self._frame_directory}/{frame}"
-        file = self._file_system.open_file(path, "r+b" if is_writable else "rb")
+        try:
+            file = self._file_system.open_file(path, "r+b" if is_writable else "rb")
+        except PermissionError:
+            # A mount refuses O_RDWR for a frozen file.
+            file, is_writable = self._file_system.open_file(path, "rb"), False
         with contextlib.closing(file):
             def read_cells() -> list[int]:
                 data = file.read(2 * _CELL_COUNT * _CELL_BYTES, 0)

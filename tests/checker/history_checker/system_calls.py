@@ -22,7 +22,7 @@ _IO_SETUP, _IO_SUBMIT, _IO_GETEVENTS = {
 }[os.uname().machine]
 IOCB_CMD_PREAD, IOCB_CMD_PWRITE = 0, 1
 _IO_URING_SETUP, _IO_URING_ENTER = 425, 426
-_IORING_OP_READ, _IORING_OP_WRITE, _IORING_OP_RENAMEAT = 22, 23, 35
+_IORING_OP_OPENAT, _IORING_OP_READ, _IORING_OP_WRITE, _IORING_OP_RENAMEAT = 18, 22, 23, 35
 _AT_FDCWD = -100
 _IORING_OFF_SQES = 0x10000000
 _IORING_ENTER_GETEVENTS = 1
@@ -111,6 +111,15 @@ def rename_with_io_uring(source: os.PathLike[str], target: os.PathLike[str]) -> 
         ctypes.addressof(source_path), _AT_FDCWD,
     ))
     ring.wait_for_result()
+
+
+def open_with_io_uring(path: os.PathLike[str], flags: int) -> int:
+    path_buffer = ctypes.create_string_buffer(os.fsencode(path))
+    ring = _get_ring(threading.get_native_id())
+    ring.submit_entry(struct.pack(
+        "B3xi8xQ4xI32x", _IORING_OP_OPENAT, _AT_FDCWD, ctypes.addressof(path_buffer), flags
+    ))
+    return ring.wait_for_result()
 
 
 @functools.cache

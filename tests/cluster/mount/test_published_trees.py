@@ -44,7 +44,7 @@ def test_published_tree_refuses_every_change(shared_cluster, trees):
     package = trees[0] / "package"
     file, outside = package / "__init__.py", trees[0].with_name("outside")
     outside.touch()
-    with open_descriptor(file, os.O_RDWR | os.O_CREAT) as descriptor:
+    with open_descriptor(file, os.O_WRONLY | os.O_CREAT) as descriptor:
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         for change in [
             lambda: os.write(descriptor, b"x"), lambda: file.write_bytes(b""), file.unlink,
@@ -53,7 +53,7 @@ def test_published_tree_refuses_every_change(shared_cluster, trees):
             (package / "new").touch, (package / "new").mkdir, (package / "empty").rmdir,
             lambda: file.rename(outside), lambda: outside.rename(file),
             lambda: os.link(outside, package / "new"), lambda: (package / "new").symlink_to("x"),
-            lambda: os.open(package, os.O_TMPFILE | os.O_RDWR),
+            lambda: os.open(package, os.O_TMPFILE | os.O_RDWR), lambda: os.open(file, os.O_RDWR),
         ]:
             with expect_errno(errno.EPERM):
                 change()
@@ -92,14 +92,15 @@ def test_names_outside_the_tree_are_validated(trees):
 
 def test_process_inside_an_unpublished_tree_gets_estale(shared_cluster, trees):
     with open_descriptor(trees[1] / "package", os.O_RDONLY) as directory, \
-            open_descriptor(trees[0] / "package/link", os.O_RDWR) as descriptor:
+            open_descriptor(trees[0] / "package/link", os.O_WRONLY) as descriptor, \
+            open_descriptor(trees[0] / "package/link", os.O_RDONLY) as reader:
         shared_cluster.run_command("unpublish", get_cluster_path(trees[0]))
         assert os.listdir(trees[1].parent) == []
         for call in [lambda: os.listdir(directory), lambda: os.stat("link", dir_fd=directory),
                      lambda: os.write(descriptor, b"x")]:
             with expect_errno(errno.ESTALE):
                 call()
-        assert os.pread(descriptor, 99, 0) == MODULE_TEXT
+        assert os.pread(reader, 99, 0) == MODULE_TEXT
     (trees[0] / "package").mkdir(parents=True)
     assert os.listdir(trees[1] / "package") == []
 

@@ -1,5 +1,7 @@
 """Directory trees with the attribute quorumfs.write_once."""
 
+import contextlib
+import ctypes
 import errno
 import mmap
 import os
@@ -12,7 +14,11 @@ import pytest
 from history_checker import system_calls
 from library_support import quorumfs
 from local_cluster import wait_until
-from mount_support import expect_errno, join_processes, open_descriptor, pause_mount, start_process
+from mount_support import (
+    add_mount, expect_errno, join_processes, open_descriptor, pause_mount, run_as_user,
+    start_process,
+)
+from test_kernel_attributes import requires_root
 
 
 @pytest.fixture
@@ -42,7 +48,7 @@ def run_while_mount_is_paused(cluster, function):
         return executor.submit(function).result(timeout=30)
 
 
-@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_APPEND | os.O_CREAT])
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_APPEND | os.O_CREAT])
 def test_frozen_file_refuses_changes_of_its_contents_at_the_call(paths, flags):
     for path in paths:
         with open_descriptor(path, flags) as descriptor, \
@@ -64,26 +70,75 @@ def test_names_and_attributes_of_a_frozen_file_change(paths):
     os.utime(paths[0], (1, 2))
     os.setxattr(paths[0], "user.name", b"value")
     assert (paths[1].stat().st_mode & 0o777, paths[1].stat().st_mtime) == (0o600, 2)
-    with open_descriptor(paths[1], os.O_RDWR) as descriptor:
+    with open_descriptor(paths[1], os.O_WRONLY) as descriptor, \
+            open_descriptor(paths[1], os.O_RDONLY) as reader:
         paths[0].rename(paths[0].with_name("moved"))
         assert not paths[1].exists()
         paths[0].with_name("moved").unlink()
         with expect_errno(errno.ESTALE):
             os.write(descriptor, b"x")
-        assert os.pread(descriptor, 9, 0) == b"first"
-
-
-def test_store_through_a_mapping_reaches_no_other_reader(paths):
-    with open_descriptor(paths[1], os.O_RDONLY) as reader:
         assert os.pread(reader, 9, 0) == b"first"
-        writer = os.open(paths[1], os.O_RDWR)
-        with mmap.mmap(writer, 5) as mapping:
-            os.close(writer)
-            mapping[:] = b"wrong"
-            assert os.pread(reader, 9, 0) == paths[1].read_bytes() == b"first"
-            with expect_errno(errno.EPERM, errno.EIO):
-                mapping.flush()
-        assert os.pread(reader, 9, 0) == paths[0].read_bytes() == b"first"
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_RDWR | os.O_CREAT | os.O_APPEND])
+def test_frozen_file_gives_no_descriptor_for_a_writable_mapping(paths, flags):
+    for path in paths:
+        with expect_errno(errno.EPERM):
+            os.open(path, flags)
+
+
+@pytest.mark.parametrize("flags", [os.O_RDWR, os.O_WRONLY, os.O_RDONLY])
+def test_replaced_generation_cannot_be_truncated_through_its_descriptor(paths, flags):
+    with open_descriptor(paths[0], os.O_RDONLY) as reader:
+        render_frame(paths[1], b"second")
+        with expect_errno(errno.EPERM):
+            os.open(f"/proc/self/fd/{reader}", flags | os.O_TRUNC)
+        assert (os.pread(reader, 9, 0), paths[0].read_bytes()) == (b"first", b"second")
+
+
+@pytest.mark.parametrize("truncate", [
+    lambda path: os.close(os.open(path, os.O_RDONLY | os.O_TRUNC)),
+    lambda path: os.close(ctypes.CDLL(None).creat(bytes(path), 0o644)),
+    lambda path: os.truncate(path, 0),
+    pytest.param(
+        lambda path: os.close(system_calls.open_with_io_uring(path, os.O_WRONLY | os.O_TRUNC)),
+        marks=pytest.mark.skipif(not system_calls.is_io_uring_available(), reason="no io_uring")),
+], ids=["read_only", "creat", "truncate", "io_uring"])
+def test_other_truncating_calls_start_a_generation(paths, truncate):
+    with open_descriptor(paths[0], os.O_RDONLY) as reader:
+        truncate(paths[0])
+        assert (os.pread(reader, 9, 0), paths[1].read_bytes()) == (b"first", b"")
+
+
+def test_descriptor_of_a_truncating_open_is_that_of_the_new_file(paths):
+    with open_descriptor(paths[0], os.O_RDWR | os.O_TRUNC) as descriptor:
+        os.write(descriptor, b"one")
+        os.fsync(descriptor)
+        with open_descriptor(paths[1], os.O_WRONLY | os.O_APPEND) as other_writer:
+            os.write(other_writer, b"two")
+        with mmap.mmap(descriptor, 6) as mapping:
+            mapping[:1] = b"O"
+            mapping.flush()
+        assert os.readlink(f"/proc/self/fd/{descriptor}") == str(paths[0])
+        os.link(paths[0], paths[0].with_name("link"))
+        paths[0].unlink()
+        assert os.fstat(descriptor).st_nlink == 1
+    wait_until(lambda: is_frozen(paths[1].with_name("link")))
+    assert paths[1].with_name("link").read_bytes() == b"Onetwo"
+
+
+@requires_root
+def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths):
+    def open_without_permission():
+        with expect_errno(errno.EACCES):
+            os.open("frame", os.O_WRONLY | os.O_TRUNC, dir_fd=directory)
+
+    paths[0].parent.chmod(0o755)
+    with open_descriptor(paths[0].parent, os.O_RDONLY) as directory:
+        run_as_user(1234, open_without_permission)
+    assert [path.read_bytes() for path in paths] == [b"first"] * 2
+    render_frame(paths[1], b"second")
+    assert paths[0].read_bytes() == b"second"
 
 
 @pytest.mark.parametrize("mode", ["wb", "w+b"])
@@ -122,7 +177,8 @@ def test_concurrent_renders_of_one_frame_all_open_it(directories):
             descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
             os.write(descriptor, b"frame")
             os.close(descriptor)
-            os.close(os.open(path, os.O_RDWR))
+            os.close(os.open(path, os.O_WRONLY))
+            assert path.read_bytes() in (b"", b"frame")
 
     join_processes(*[start_process(render_repeatedly, directory / "frame")
                      for directory in directories * 2])
@@ -211,6 +267,56 @@ def test_commands_and_library_freeze_files(shared_cluster, shared_directories):
         assert old_file.read() == b"onetwo"
     (directory / "old").write_bytes(b"new")
     assert not is_frozen(directory / "open") and not is_frozen(directory / "old")
+
+
+def check_refusal_precedes_the_loss(path, expected_errno):
+    contents = path.read_bytes()
+    for flags in (os.O_WRONLY, os.O_RDWR | os.O_CREAT):
+        with expect_errno(expected_errno):
+            os.open(path, flags | os.O_TRUNC)
+    with open_descriptor(path.with_name("empty"), os.O_WRONLY | os.O_TRUNC) as descriptor, \
+            expect_errno(expected_errno):
+        os.write(descriptor, b"x")
+    assert path.read_bytes() == contents
+
+
+def is_write_refused(descriptor, expected_errno):
+    try:
+        os.write(descriptor, os.urandom(1 << 19))
+    except OSError as error:
+        assert error.errno == expected_errno
+        return True
+    return False
+
+
+@pytest.mark.parametrize("expected_errno", [errno.EDQUOT, errno.ENOSPC])
+def test_known_lack_of_space_reaches_open_or_write(start_cluster, expected_errno):
+    settings = {"storage.capacity_bytes": 16 << 20} if expected_errno == errno.ENOSPC else {}
+    cluster = start_cluster(node_count=14, settings=settings)
+    cluster.run_command("volume", "create", "/show")
+    with add_mount(cluster, "-o", "writeback") as (writeback_root, _), \
+            contextlib.ExitStack() as stack:
+        root = cluster.mounts[0] / "show"
+        paths = [root / "write_once/frame", root / "buffered/frame", writeback_root / "show/frame"]
+        for path in paths[:2]:
+            path.parent.mkdir()
+            os.setxattr(path.parent, f"quorumfs.{path.parent.name}", b"1")
+        for path in paths:
+            path.write_bytes(b"first")
+            path.with_name("empty").touch()
+        probes = [stack.enter_context(open_descriptor(
+            path.with_name("probe"), os.O_WRONLY | os.O_CREAT | os.O_DSYNC)) for path in paths]
+        if expected_errno == errno.EDQUOT:
+            cluster.run_command("volume", "set", "/show", "--bytes", "1M")
+        else:
+            while not is_write_refused(probes[0], expected_errno):
+                pass
+            wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"] == 0)
+        for path, probe in zip(paths, probes):
+            # Each partition and each mount learns of the refusal separately.
+            wait_until(lambda: is_write_refused(probe, expected_errno))
+            check_refusal_precedes_the_loss(path, expected_errno)
+            os.truncate(path, 0)
 
 
 def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster):

@@ -48,7 +48,9 @@ class ImmutableFaultsTest : public testing::TestWithParam<uint64_t> {
     if (client.get_runtime().get_random_below(2) == 0) {
       QFS_CO_ASSIGN_OR_RETURN(const FileAttributes old_frame,
                               co_await client.look_up_entry(top_id, "frame"));
-      QFS_CO_ASSIGN_OR_RETURN(handle, co_await writers.recreate_frozen_file(old_frame.handle));
+      QFS_CO_ASSIGN_OR_RETURN(const FileAttributes frame,
+                              co_await writers.recreate_frozen_file(old_frame.handle));
+      handle = frame.handle;
     } else {
       const InodeTemplate inode{.registers_writer = true};
       QFS_CO_ASSIGN_OR_RETURN(

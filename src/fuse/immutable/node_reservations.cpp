@@ -1,0 +1,187 @@
+#include "fuse/immutable/node_reservations.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "fuse/caller/open_calls.h"
+#include "fuse/mount_context.h"
+#include "fuse/nodes/attribute_replies.h"
+
+namespace quorumfs {
+namespace {
+
+// How long a truncation and the other opens of its node wait for each other. No request shows that
+// the kernel has refused a call after its lookup.
+constexpr Duration kMaxWaitTime = 1s;
+// Beyond this count, the calls of the threads that have exited are removed.
+constexpr size_t kMaxCallCount = 4096;
+
+}  // namespace
+
+Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
+    NodeSelector::Lookup lookup) {
+  const FileAttributes& file = lookup.attributes;
+  if (!file.may_need_recreation()) co_return std::nullopt;
+  const pid_t thread_id = lookup.thread_id;
+  const bool is_repeated = is_repetition(thread_id);
+  // The first open of an unfrozen file registers its writer, which nearly always precedes a freeze.
+  bool needs_reservation = file.is_frozen || is_repeated;
+  if (needs_reservation) {
+    needs_reservation =
+        (co_await is_truncating_call(context_.caller_inspector, thread_id)).value_or(is_repeated);
+  }
+  // The kernel detaches the mounts on an entry whose node changes.
+  if (!needs_reservation || context_.mount_table_monitor.leads_to_mount_point(lookup.entry)) {
+    end_call(thread_id);
+    detach_node_with_other_id(file);
+    co_return std::nullopt;
+  }
+
+  NodeTable& nodes = context_.nodes;
+  std::shared_ptr<MountNode> node;
+  if (file.is_frozen) {
+    node = co_await find_next_node(file);
+    ++node->lookup_count;
+  } else {
+    node = nodes.add_reference(file);
+  }
+  nodes.set_entry(*node, lookup.entry);
+  start_call(thread_id, {.node_id = node->node_id, .is_repetition = is_repeated});
+  nodes.reserve_node(*node);
+  node->reservation.thread_ids.insert(thread_id);
+  node->reservation.wait_deadline = context_.get_time() + kMaxWaitTime;
+  co_return NodeSelector::Selection{.node_id = node->node_id, .is_cacheable = false};
+}
+
+Task<std::shared_ptr<MountNode>> NodeReservations::find_next_node(FileAttributes file) {
+  NodeTable& nodes = context_.nodes;
+  const FileHandle next_handle{file.handle.inode_id, file.handle.generation + 1};
+  // A truncation has overtaken the lookup's response, or a restore has undone that generation.
+  if (nodes.find_node(next_handle) && co_await context_.client.get_attributes(next_handle)) {
+    if (std::shared_ptr<MountNode> node = nodes.find_node(next_handle)) co_return node;
+  }
+  const std::shared_ptr<MountNode> reserved = nodes.find_reserved_node(file.handle.inode_id);
+  if (reserved && reserved->may_change_generation()) {
+    if (reserved->handle.generation >= file.handle.generation) co_return reserved;
+    if (!nodes.find_node(file.handle)) co_return nodes.add_node(file);
+  }
+  co_return nodes.add_private_node(file);
+}
+
+// Only a node with the generation's own id gives file handles that are valid on other mounts.
+void NodeReservations::detach_node_with_other_id(const FileAttributes& file) {
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node(file.handle);
+  if (file.is_frozen && node && node->get_kernel_generation() != file.handle.generation &&
+      node->open_count == 0 && !node->reservation.is_reserved) {
+    context_.nodes.detach_node(*node);
+  }
+}
+
+bool NodeReservations::has_reserved(pid_t thread_id, const MountNode& node) const {
+  const auto call = calls_.find(thread_id);
+  return call != calls_.end() && call->second.node_id == node.node_id;
+}
+
+bool NodeReservations::is_repetition(pid_t thread_id) const {
+  const auto call = calls_.find(thread_id);
+  return call != calls_.end() && call->second.is_repetition;
+}
+
+Task<bool> NodeReservations::must_defer_open(pid_t thread_id, const MountNode& node, int flags) {
+  if (!has_reserved(thread_id, node)) co_return false;
+  // Without a truncation, only a descriptor with O_WRONLY cannot reach the node's pages.
+  if ((co_await is_truncating_call(context_.caller_inspector, thread_id))
+          .value_or((flags & O_ACCMODE) == O_WRONLY)) {
+    co_return true;
+  }
+  end_call(thread_id);
+  co_return false;
+}
+
+void NodeReservations::defer_open(pid_t thread_id, MountNode& node, DeferredOpen open) {
+  node.reservation.deferred_open_handles.insert(open.open_handle);
+  calls_[thread_id].open = open;
+}
+
+Task<void> NodeReservations::wait_for_truncations(MountNode& node) {
+  ReservationState& reservation = node.reservation;
+  co_await changed_.wait_until([&] { return reservation.thread_ids.empty(); },
+                               reservation.wait_deadline);
+  co_await changed_.wait_until([&] { return !reservation.is_truncating; });
+  if (!node.mapping.has_private_pages) context_.nodes.end_reservation(node);
+}
+
+Task<bool> NodeReservations::wait_for_other_closes(MountNode& node) {
+  return changed_.wait_until([&node] { return node.may_change_generation(); },
+                             context_.get_time() + kMaxWaitTime);
+}
+
+void NodeReservations::record_release(MountNode& node, pid_t thread_id, uint64_t open_handle) {
+  node.reservation.deferred_open_handles.erase(open_handle);
+  if (const auto call = calls_.find(thread_id);
+      call != calls_.end() && call->second.open && call->second.open->open_handle == open_handle) {
+    end_call(thread_id);
+  }
+  changed_.notify_all();
+}
+
+std::optional<NodeReservations::DeferredOpen> NodeReservations::finish_call(pid_t thread_id,
+                                                                            MountNode& node) {
+  std::optional<DeferredOpen> open;
+  if (has_reserved(thread_id, node)) open = calls_.at(thread_id).open;
+  if (open) node.reservation.deferred_open_handles.erase(open->open_handle);
+  end_call(thread_id);
+  return open;
+}
+
+Failure NodeReservations::refuse_call(pid_t thread_id, const MountNode& node) {
+  if (const auto call = calls_.find(thread_id);
+      call != calls_.end() && call->second.refused_node_id == node.node_id) {
+    end_call(thread_id);
+    return make_error(ErrorCode::kNotPermitted,
+                      "a truncation of the write-once inode_id={} needs one of its names",
+                      node.handle.inode_id);
+  }
+  start_call(thread_id, {.is_repetition = true, .refused_node_id = node.node_id});
+  return make_error(ErrorCode::kFileGone, "the truncation of inode_id={} needs another node",
+                    node.handle.inode_id);
+}
+
+Task<Result<void>> NodeReservations::update_private_node(pid_t thread_id, MountNode& node) {
+  if (!node.mapping.has_private_pages || !node.reservation.is_reserved ||
+      has_reserved(thread_id, node)) {
+    co_return {};
+  }
+  const TimePoint request_time = context_.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes current,
+                          co_await context_.client.get_attributes({node.handle.inode_id, 0}));
+  if (context_.nodes.advance_generation(node, current.handle))
+    record_attributes(context_, node, current, request_time);
+  co_return {};
+}
+
+void NodeReservations::start_call(pid_t thread_id, Call call) {
+  if (calls_.size() >= kMaxCallCount) {
+    std::vector<pid_t> exited_ids;
+    for (const auto& [other_id, other_call] : calls_) {
+      if (getpgid(other_id) < 0) exited_ids.push_back(other_id);
+    }
+    for (const pid_t exited_id : exited_ids) end_call(exited_id);
+  }
+  end_call(thread_id);
+  calls_[thread_id] = call;
+}
+
+void NodeReservations::end_call(pid_t thread_id) {
+  const auto call = calls_.extract(thread_id);
+  if (!call) return;
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node_by_id(call.mapped().node_id);
+  if (!node) return;
+  node->reservation.thread_ids.erase(thread_id);
+  // A private node has the id of the next generation, so it stays reserved for that.
+  if (node->reservation.thread_ids.empty() && !node->mapping.has_private_pages)
+    context_.nodes.end_reservation(*node);
+  changed_.notify_all();
+}
+
+}  // namespace quorumfs
