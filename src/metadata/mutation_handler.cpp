@@ -293,6 +293,15 @@ Task<Result<std::string>> MutationHandler::propose_attempt(proto::PartitionComma
       mutation.has_set_attributes() && leader != nullptr &&
       leader->get_read_lease_grantor().is_only_holder(inode_id, mutation.session().client_id()));
   if (!command.keeps_read_leases()) co_await partition_.recall_read_leases(command, deadline);
+  const auto check_recreation = [&] {
+    return write_once_guard_.check_recreation(partition_.get_tables(), mutation);
+  };
+  while (has_error(check_recreation(), ErrorCode::kUnavailable) &&
+         runtime_.get_time() + kLockWaitMargin < deadline) {
+    co_await runtime_.sleep_for(kMinConflictDelay);
+  }
+  QFS_CO_RETURN_IF_ERROR(check_recreation());
+  const std::shared_ptr<void> unlink = write_once_guard_.track_unlink(mutation);
   complete_command(command, targets);
   std::string encoded_command = encode_partition_command(command);
   if (command.keeps_read_leases()) {
@@ -310,6 +319,8 @@ void MutationHandler::complete_command(proto::PartitionCommand& command,
                                        const MutationTargets& targets) {
   const proto::MutationRequest& mutation = command.mutation();
   command.set_time_ns(runtime_.get_wall_time_ns());
+  command.set_keeps_expired_writers(
+      write_once_guard_.must_keep_expired_writers(runtime_, replica_.get_term()));
   if (mutation.has_create_inode()) {
     command.set_inode_partition_id(choose_inode_partition(mutation));
   }

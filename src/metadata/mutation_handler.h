@@ -9,6 +9,7 @@
 #include "metadata/removal_throttle.h"
 #include "metadata/snapshots/cut_checker.h"
 #include "metadata/transactions/conflict_queues.h"
+#include "metadata/write_once_guard.h"
 #include "replication/replica.h"
 #include "rpc/rpc_server.h"
 
@@ -69,6 +70,7 @@ class MutationHandler {
   std::multimap<MutationId, Deadline> attempt_deadlines_;
   ConflictQueueTable conflict_queues_;
   CutChecker cut_checker_{partition_};
+  WriteOnceGuard write_once_guard_;
   uint64_t next_directory_index_;
   prometheus::Counter& commit_counter_;
   prometheus::Counter& other_mutation_counter_;

@@ -18,6 +18,8 @@ struct Mutation {
   LogRevision log_revision = LogRevision::kCurrent;
   // See PartitionCommand.
   bool keeps_read_leases = false;
+  // See PartitionCommand. A transaction keeps them.
+  bool keeps_expired_writers = true;
 };
 
 struct EntryName {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "metadata/operations/cleanup_operations.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/transactions/transaction_steps.h"
 #include "protocol/metadata_methods.h"
@@ -27,9 +28,10 @@ void erase_writers(InodeUpdate& file, Predicate predicate) {
   writers.erase(std::remove_if(writers.begin(), writers.end(), predicate), writers.end());
 }
 
-void erase_expired_writers(InodeUpdate& file, int64_t time_ns) {
+void erase_expired_writers(const Mutation& mutation, InodeUpdate& file) {
+  if (mutation.keeps_expired_writers && file.get_tables().has_feature(kCorrectionsFeature)) return;
   erase_writers(file, [&](const Writer& writer) {
-    return Duration(time_ns - writer.time_ns()) >= kWriterTimeout;
+    return Duration(mutation.time_ns - writer.time_ns()) >= kWriterTimeout;
   });
 }
 
@@ -43,8 +45,8 @@ bool unregister_writer(InodeUpdate& file, uint64_t client_id) {
   return has_last_change;
 }
 
-void freeze_if_idle(InodeUpdate& file, int64_t time_ns) {
-  erase_expired_writers(file, time_ns);
+void freeze_if_idle(const Mutation& mutation, InodeUpdate& file) {
+  erase_expired_writers(mutation, file);
   const proto::InodeAttributes& attributes = file.get_attributes();
   if (!can_freeze(attributes) || attributes.size() == 0 || !file.get_record().writers().empty())
     return;
@@ -62,7 +64,12 @@ Result<void> validate_writer_update(const proto::MutationRequest& request) {
   return make_argument_error("invalid action={}", static_cast<int>(action));
 }
 
-Result<void> authorize_writer_update(const Mutation&, const InodeUpdate& file) {
+Result<void> authorize_writer_update(const Mutation& mutation, const InodeUpdate& file) {
+  if (mutation.request.update_writers().action() == proto::WRITER_ACTION_RECREATE_FROZEN &&
+      file.get_attributes().link_count() == 0 &&
+      file.get_tables().has_feature(kCorrectionsFeature)) {
+    return make_error(ErrorCode::kFileGone, "inode_id={} has no link", file.get_inode_id());
+  }
   const KeyLockTable::Lock* lock =
       file.get_tables().key_locks.find_lock(make_inode_lock_key(file.get_inode_id()));
   if (lock != nullptr && lock->discards_contents) return make_conflict_error(file.get_inode_id());
@@ -76,6 +83,9 @@ Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, In
       if (file.get_attributes().is_frozen()) {
         file.retain_generation(mutation.time_ns);
         file.start_generation(mutation.time_ns);
+        // Only below version 3. The file is retained itself, and indexed by its old generation.
+        if (file.get_attributes().link_count() == 0)
+          file.get_tables().retained_files.rebuild_index();
       }
       [[fallthrough]];
     case proto::WRITER_ACTION_REGISTER:
@@ -85,10 +95,10 @@ Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, In
       unregister_writer(file, client_id);
       break;
     case proto::WRITER_ACTION_UNREGISTER_AND_FREEZE:
-      if (unregister_writer(file, client_id)) freeze_if_idle(file, mutation.time_ns);
+      if (unregister_writer(file, client_id)) freeze_if_idle(mutation, file);
       break;
     default:
-      freeze_if_idle(file, mutation.time_ns);
+      freeze_if_idle(mutation, file);
   }
   return make_attributes_response(file);
 }
@@ -103,7 +113,7 @@ void register_writer(const Mutation& mutation, InodeUpdate& inode) {
     return std::ranges::find(writers, client_id, &Writer::client_id);
   };
   if (find_writer() == writers.end()) {
-    erase_expired_writers(inode, mutation.time_ns);
+    erase_expired_writers(mutation, inode);
     if (writers.size() >= kMaxWriterCount) client_id = kSharedClientId;
   }
   if (find_writer() == writers.end()) writers.Add()->set_client_id(client_id);
@@ -117,6 +127,25 @@ void record_last_change(const Mutation& mutation, InodeUpdate& file) {
     writer.set_has_last_change(writer.client_id() == mutation.request.session().client_id() &&
                                (mutation.request.has_commit_write() || writer.has_last_change()));
   }
+}
+
+void repair_unlinked_recreations(PartitionTables& tables, uint64_t log_index) {
+  RetainedFileTable& retained_files = tables.retained_files;
+  retained_files.rebuild_index();
+  std::vector<InodeId> inode_ids = retained_files.list_unclaimed_files(UINT64_MAX, SIZE_MAX);
+  std::ranges::sort(inode_ids);
+  for (const InodeId inode_id : inode_ids) {
+    proto::InodeRecord buffer;
+    const proto::InodeRecord& inode = *tables.inodes.find_inode(inode_id, buffer);
+    const proto::InodeAttributes& attributes = inode.attributes();
+    // No name has led to the new generation, so it is empty.
+    if (attributes.owner_client_id() == 0 || attributes.generation() == 1 || attributes.size() > 0)
+      continue;
+    proto::DeleteUnclaimedFiles deletion;
+    deletion.add_inode_ids(inode_id);
+    delete_unclaimed_files(tables, deletion);
+  }
+  tables.usage.mark_rows_changed(log_index);
 }
 
 const Operation kUpdateWritersOperation{.list_targets = list_writer_targets,

@@ -13,4 +13,8 @@ void register_writer(const Mutation& mutation, InodeUpdate& inode);
 // A write registers its client.
 void record_last_change(const Mutation& mutation, InodeUpdate& file);
 
+// 0.6.0 could recreate an unlinked file, which some replicas then deleted and others kept. This
+// makes them equal. Call it in the command that activates version 3.
+void repair_unlinked_recreations(PartitionTables& tables, uint64_t log_index);
+
 }  // namespace quorumfs

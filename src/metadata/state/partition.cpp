@@ -11,6 +11,7 @@
 #include "metadata/operations/operation.h"
 #include "metadata/operations/reclamation_operations.h"
 #include "metadata/operations/repair_operations.h"
+#include "metadata/operations/update_writers.h"
 #include "metadata/snapshots/snapshot_operations.h"
 
 namespace quorumfs {
@@ -61,7 +62,10 @@ std::string Partition::apply_command(std::string_view command, const ApplyContex
       is_legacy ? infer_legacy_revision(parsed, tables.header) : LogRevision::kCurrent;
   tables.extents.set_log_index(context.log_index);
   const size_t contended_count = tables.read_leases.get_contended_inodes().size();
+  const bool had_corrections = tables.has_feature(kCorrectionsFeature);
   std::string result = apply_partition_command(parsed);
+  if (!had_corrections && tables.has_feature(kCorrectionsFeature))
+    repair_unlinked_recreations(tables, context.log_index);
   tables.usage.apply_changes(context.log_index);
   // A small partition is counted by the command that activates the feature.
   const bool starts_counting =
@@ -250,7 +254,11 @@ std::string Partition::apply_mutation(const Command& command) {
     }
   }
   if (needs_transaction(tables, request, targets)) return begin_transaction(command);
-  const Mutation mutation{request, command.principal(), command.time_ns(), tables.log_revision};
+  const Mutation mutation{.request = request,
+                          .principal = command.principal(),
+                          .time_ns = command.time_ns(),
+                          .log_revision = tables.log_revision,
+                          .keeps_expired_writers = command.keeps_expired_writers()};
   if (const auto apply_batch = get_operation(request).apply_batch) {
     return result = encode_success(apply_batch(mutation, tables));
   }

@@ -17,6 +17,17 @@ uint64_t to_key_time(int64_t time_ns) { return std::max<int64_t>(time_ns, 0); }
 RetainedFileTable::RetainedFileTable(GroupStore& store, const InodeTable& inodes,
                                      proto::PartitionStatistics& statistics)
     : store_(store), inodes_(inodes), statistics_(statistics) {
+  load_index();
+}
+
+void RetainedFileTable::rebuild_index() {
+  files_.clear();
+  unclaimed_inode_ids_.clear();
+  load_index();
+  statistics_.set_retained_file_count(files_.size());
+}
+
+void RetainedFileTable::load_index() {
   std::vector<std::pair<uint64_t, InodeId>> records;
   store_.scan(keys::get_tag_begin(keys::kRetainedFileTag),
               keys::get_tag_end(keys::kRetainedFileTag),
@@ -28,7 +39,7 @@ RetainedFileTable::RetainedFileTable(GroupStore& store, const InodeTable& inodes
               });
   for (const auto& [key_time_ns, inode_id] : records) {
     proto::InodeRecord buffer;
-    if (const auto* inode = inodes.find_inode(inode_id, buffer)) index_file(*inode, key_time_ns);
+    if (const auto* inode = inodes_.find_inode(inode_id, buffer)) index_file(*inode, key_time_ns);
   }
 }
 

@@ -30,6 +30,8 @@ class RetainedFileTable {
   // False for an inode that is not retained.
   bool is_unclaimed(const proto::InodeRecord& inode) const;
 
+  // Gives this table the state that it has after a restart, and counts its files again.
+  void rebuild_index();
   void add_file(const proto::InodeRecord& inode, int64_t time_ns);
   void erase_file(const proto::InodeRecord& inode);
   // Count the claims on `handle`, which need not have ended yet.
@@ -43,6 +45,7 @@ class RetainedFileTable {
     uint64_t ordinal = 0;
   };
 
+  void load_index();
   void index_file(const proto::InodeRecord& inode, uint64_t key_time_ns);
 
   GroupStore& store_;

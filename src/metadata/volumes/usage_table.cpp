@@ -92,6 +92,13 @@ void UsageTable::update_row(RowKey key, UsageCounters added, UsageCounters remov
   }
 }
 
+void UsageTable::mark_rows_changed(uint64_t log_index) {
+  for (auto& [key, row] : rows_) {
+    row.change_index = log_index;
+    if (!std::exchange(row.is_dirty, true)) dirty_keys_.push_back(key);
+  }
+}
+
 void UsageTable::flush_cache() {
   for (const RowKey& key : std::exchange(dirty_keys_, {})) {
     const auto found = rows_.find(key);

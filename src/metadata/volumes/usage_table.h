@@ -30,6 +30,8 @@ class UsageTable {
   void apply_changes(uint64_t log_index);
   // Advances the cursor by one batch.
   void count_inodes(const InodeTable& inodes, uint64_t log_index);
+  // Gives all rows the same `change_index`.
+  void mark_rows_changed(uint64_t log_index);
   void flush_cache();
 
   bool is_complete() const { return header_.usage_cursor() == UINT64_MAX; }

@@ -9,7 +9,6 @@
 #include "protocol/claim_timing.h"
 #include "protocol/writer_timing.h"
 #include "simulation/client/client_fixture.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -92,8 +91,7 @@ TEST_F(ImmutableFileTest, OtherWriterPreventsTheFreezeAfterAStepOfTheWallClock) 
   for (int i = 0; i < kMetadataNodeCount; ++i) cluster.get_host(i).shift_wall_clock(kWriterTimeout);
   open_for_writing(*first);
   get_value(append_text(*first, "data"));
-  const bool is_frozen = close_writer(*first);
-  check_known_issue(!is_frozen, "the step ends the registration; is_frozen", is_frozen);
+  EXPECT_FALSE(close_writer(*first));
 }
 
 TEST_F(ImmutableFileTest, FileWhoseLastWriterFailedIsNotFrozenByAnEarlierWriter) {
