@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "client/immutable/published_tree_cache.h"
 #include "client/snapshots/snapshots.h"
 #include "io/runtime/concurrent_loop.h"
 
@@ -48,6 +49,8 @@ Task<Result<std::vector<DirectoryEntry>>> read_next_page(Client& client, Snapsho
 }  // namespace
 
 Task<Result<SnapshotNode>> open_snapshot_list(Client& client, FileHandle directory) {
+  // A conversion changes the volume of a published directory.
+  client.get_published_tree_cache().erase_attributes(directory.inode_id);
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                           co_await client.get_attributes(directory));
   proto::SnapshotList list;

@@ -87,6 +87,16 @@ Task<Result<void>> start_published_removal(Client& client, VisitedEntry& directo
   co_return {};
 }
 
+// A recovery can leave the entry of a lost directory. In a published parent, no other directory can
+// have taken its name.
+Task<Result<void>> remove_dangling_entry(Client& client, const VisitedEntry& visited) {
+  if (visited.parent == nullptr || !visited.parent->is_published) co_return {};
+  const Result<void> result =
+      co_await client.remove_directory(visited.directory_id, visited.entry.name);
+  if (has_error(result, ErrorCode::kNotFound)) co_return {};
+  co_return add_path_to_error(visited.path, result);
+}
+
 }  // namespace
 
 Task<Result<void>> remove_directory_entries(
@@ -121,7 +131,8 @@ Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visi
   if (S_ISDIR(visited.entry.file_type)) {
     if (published_trees == PublishedTrees::kRemove) {
       const Result<void> started = co_await start_published_removal(client, visited);
-      if (has_error(started, ErrorCode::kFileGone)) co_return Result<void>{};
+      if (has_error(started, ErrorCode::kFileGone))
+        co_return co_await remove_dangling_entry(client, visited);
       QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, started));
     }
     QFS_CO_RETURN_IF_ERROR(

@@ -155,7 +155,7 @@ std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle) const {
 std::shared_ptr<MountNode> NodeTable::find_node(FileHandle handle, EntryKey entry) const {
   std::shared_ptr<MountNode> node = find_node_at_entry(entry);
   return node && node->handle == handle && !node->mapping.has_private_pages ? node
- : find_node(handle);
+                                                                            : find_node(handle);
 }
 
 std::shared_ptr<MountNode> NodeTable::find_node_by_id(fuse_ino_t node_id) const {

@@ -360,6 +360,11 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   const OpenFile open_file = context.open_files.at(file.fh);
   const PendingUnlocks::Unlock unlock(context.pending_unlocks, open_file.node->handle.inode_id,
                                       file.lock_owner);
+  // The file of a killed writer is probably incomplete, and must not freeze.
+  if (const pid_t thread_id = request.get_caller().pid;
+      open_file.is_registered_writer && is_exiting(thread_id) && has_fatal_signal(thread_id)) {
+    context.client.get_writer_registry().record_failed_write(open_file.node->handle);
+  }
   Result<void> result = co_await flush_open_file(context, file.fh);
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));

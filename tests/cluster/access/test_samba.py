@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import REPOSITORY_DIRECTORY, kill_process, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -118,3 +119,18 @@ def test_permissions_from_an_smb_client_apply_to_smb_and_to_other_mounts(shared_
 
         subprocess.run(["setfacl", "-m", "u:1002:r", remote_directory / "frame"], check=True)
         assert server.get_error("supervisor", "get shot/frame copy") is None
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue gateway-overwrite-of-frame")
+def test_smb_client_overwrites_a_frozen_file(shared_directories):
+    shared_directories[0].chmod(0o777)
+    os.setxattr(shared_directories[0], "quorumfs.write_once", b"1")
+    with run_samba(shared_directories[0]) as server:
+        (server.directory / "source").write_bytes(b"frame")
+        assert server.get_error("artist", "put source frame") is None
+        wait_until(lambda: os.getxattr(shared_directories[0] / "frame", "quorumfs.frozen") == b"1")
+        assert server.get_error("artist", "get frame copy") is None
+        status = server.get_error("artist", "put source frame")
+        assert status in (None, "ACCESS_DENIED")
+        assert server.get_error("artist", "del frame; put source frame") is None
+        check_known_issue(status is None, f"the upload gives {status}")

@@ -8,7 +8,9 @@ import sys
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
+from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
 from test_write_once_trees import run_while_mount_is_paused
 
@@ -88,6 +90,27 @@ def test_names_outside_the_tree_are_validated(trees):
     trees[0].rename(trees[0].with_name("moved"))
     assert not links[1].exists() and not (trees[1] / "package/link").exists()
     assert (trees[1].with_name("moved") / "package/link").read_bytes() == MODULE_TEXT
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue unpublished-empty-listing")
+def test_process_that_entered_before_the_publication_gets_estale(shared_cluster, shared_directories):
+    tree = shared_directories[0] / "early"
+    (tree / "package").mkdir(parents=True)
+    with open_descriptor(tree, os.O_RDONLY) as directory:
+        shared_cluster.run_command("publish", "--yes", get_cluster_path(tree))
+        shared_cluster.run_command("unpublish", get_cluster_path(tree))
+        try:
+            check_known_issue(os.listdir(directory) == ["package"], "the listing is empty")
+        except OSError as error:
+            assert error.errno == errno.ESTALE
+
+
+def test_converted_directory_has_the_snapshots_of_its_new_volume(shared_cluster, trees):
+    volume_path = f"/{trees[0].parent.name}"
+    assert os.listdir(trees[1] / "package")
+    shared_cluster.run_command("volume", "create", "--existing", volume_path)
+    shared_cluster.run_command("snapshot", "create", volume_path, "monday")
+    wait_until((trees[1] / "package/.snapshots/monday").is_dir)
 
 
 def test_process_inside_an_unpublished_tree_gets_estale(shared_cluster, trees):

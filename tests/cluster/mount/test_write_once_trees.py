@@ -3,15 +3,20 @@
 import contextlib
 import ctypes
 import errno
+import itertools
 import mmap
 import os
 import shutil
+import signal
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import wait_until
 from mount_support import (
@@ -199,6 +204,30 @@ def test_file_without_a_write_or_with_another_writer_does_not_freeze(directories
     assert first.read_bytes() == b"onetwo"
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_file_of_a_killed_writer_does_not_freeze(directories, is_killed):
+    def write_and_exit():
+        os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b"part")
+        if is_killed:
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    path = directories[0] / "frame"
+    start_process(write_and_exit).join()
+    # Its release follows that of the writer.
+    render_frame(directories[0] / "later", b"later")
+    assert path.read_bytes() == b"part"
+    wait_until(lambda: is_frozen(path) != is_killed)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue freeze-under-earlier-writer")
+def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, shared_directories):
+    path = shared_directories[0] / "log"
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+        os.write(descriptor, b"record")
+        shared_cluster.run_command("write-once", "-r", "on", f"/{path.parent.name}")
+        check_known_issue(not is_frozen(path), "the open file is frozen")
+
+
 def test_pages_from_before_the_freeze_are_not_served(directories):
     first, second = (directory / "frame" for directory in directories)
     with open_descriptor(first, os.O_WRONLY | os.O_CREAT | os.O_DSYNC) as writer:
@@ -317,6 +346,31 @@ def test_known_lack_of_space_reaches_open_or_write(start_cluster, expected_errno
             wait_until(lambda: is_write_refused(probe, expected_errno))
             check_refusal_precedes_the_loss(path, expected_errno)
             os.truncate(path, 0)
+
+
+def test_hard_creation_with_read_access_waits_through_an_outage(start_cluster):
+    def create_files(directory):
+        directory.mkdir()
+        for index in itertools.count():
+            os.close(os.open(directory / str(index), os.O_RDWR | os.O_CREAT | os.O_EXCL))
+            created_directories.add(directory)
+            if has_resumed.is_set():
+                return
+
+    cluster = start_cluster(node_count=14, mount_count=0)
+    created_directories, has_resumed, job_count = set(), threading.Event(), 48
+    with add_mount(cluster, "-o", "hard") as (root, _), ThreadPoolExecutor(job_count) as executor:
+        jobs = [executor.submit(create_files, root / str(index)) for index in range(job_count)]
+        try:
+            wait_until(lambda: len(created_directories) == job_count)
+            cluster.pause_nodes(range(cluster.node_count))
+            # Longer than the timeout of a metadata operation.
+            time.sleep(12)
+        finally:
+            cluster.resume_nodes(range(cluster.node_count))
+            has_resumed.set()
+        for job in jobs:
+            job.result()
 
 
 def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster):
