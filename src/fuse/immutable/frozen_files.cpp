@@ -36,7 +36,9 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     co_return false;
   }
   if ((flags & O_ACCMODE) == O_RDONLY) co_return co_await verify_pages(node);
-  if ((flags & O_ACCMODE) != O_RDWR) co_return true;
+  // Ganesha would reopen such a descriptor with O_RDWR for the next user who only reads.
+  if ((flags & O_ACCMODE) != O_RDWR && !context_.nfs_gateway.is_server_thread(thread_id))
+    co_return true;
   if (node->kernel_attributes.get_latest().may_need_recreation() &&
       co_await is_truncating_call(context_.caller_inspector, thread_id) == true) {
     co_return reservations_.refuse_call(thread_id, *node);
@@ -68,7 +70,7 @@ void FrozenFiles::release_legacy_writers() {
 // mmap(2) sends no request, and no call that programs check would report a discarded store.
 Failure make_final_contents_error(InodeId inode_id) {
   return make_error(ErrorCode::kNotPermitted,
-                    "inode_id={} is frozen or published, and cannot be opened with O_RDWR",
+                    "inode_id={} is frozen or published, and cannot be opened for an update",
                     inode_id);
 }
 

@@ -40,10 +40,12 @@ std::shared_ptr<MountNode> NodeTable::add_reference(const FileAttributes& attrib
   return node;
 }
 
-std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes) {
+std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes,
+                                               bool is_temporary) {
   std::shared_ptr<MountNode> node = find_reserved_node(attributes.handle.inode_id);
   if (node && advance_generation(*node, attributes.handle)) return node;
-  node = add_detached_node(attributes, make_persistent_node_id(attributes.handle));
+  node =
+      add_detached_node(attributes, is_temporary ? 0 : make_persistent_node_id(attributes.handle));
   nodes_by_handle_[node->handle].push_back(node);
   return node;
 }

@@ -145,8 +145,9 @@ class NodeTable {
   // Counts one more reference of the kernel to the node of `attributes`.
   std::shared_ptr<MountNode> add_reference(const FileAttributes& attributes);
   // Adds a node without references. Only a directory may have several nodes.
-  // It gets the persistent id, unless that is in use. It can also be the inode's reserved node.
-  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes);
+  // It gets the persistent id, unless that is in use or `is_temporary`. It can also be the inode's
+  // reserved node.
+  std::shared_ptr<MountNode> add_node(const FileAttributes& attributes, bool is_temporary = false);
   // Adds a detached node of a frozen generation, with the ids that the next one is likely to have.
   std::shared_ptr<MountNode> add_private_node(const FileAttributes& attributes);
   // An inode has at most one reserved node.

@@ -85,6 +85,9 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
                        std::shared_ptr<void> watch, bool has_space) {
   MountNode& node = *file.node;
   file.is_registered_writer = writer.take_count();
+  // Ganesha closes a descriptor at any time, also while a workstation is still writing the file.
+  if (file.is_registered_writer && context.nfs_gateway.is_server_thread(file.origin.thread_id))
+    context.client.get_writer_registry().record_failed_write(node.handle);
   file.watch = std::move(watch);
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
   // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.

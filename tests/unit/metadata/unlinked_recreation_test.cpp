@@ -45,6 +45,11 @@ class FrozenFilePartition : public TestPartition {
     return request;
   }
 
+  // Of the retained copy of the frozen generation.
+  InodeId get_copy_id() const {
+    return get_tables().retained_files.find_inode_id({file.inode_id(), file.generation()}).value();
+  }
+
   void delete_files(const std::vector<InodeId>& inode_ids) {
     proto::PartitionCommand command;
     command.mutable_delete_unclaimed_files()->mutable_inode_ids()->Add(inode_ids.begin(),
@@ -103,7 +108,7 @@ TEST(UnlinkedRecreationTest, EarlierLogEntriesApplyAlikeWithAndWithoutARestart) 
       EXPECT_EQ(partition->get_statistics().retained_file_count(), 2);
       if (partition == &restarted) partition->restart();
       if (is_unnamed) get_value(partition->mutate(make_link(kRootInodeId, "linked", inode_id)));
-      partition->delete_files({inode_id, inode_id + 1});
+      partition->delete_files({inode_id, partition->get_copy_id()});
       EXPECT_EQ(partition->store.count_keys(keys::kRetainedFileTag), 0);
     }
     EXPECT_EQ(running.read_rows(), restarted.read_rows());
@@ -118,8 +123,8 @@ TEST(UnlinkedRecreationTest, FinalizationMakesDivergedReplicasEqual) {
     get_value(partition->mutate(partition->make_unlink()));
     get_value(partition->mutate(partition->make_recreation()));
     // Without a restart, a replica of 0.6.0 deleted only the copy of the old generation.
-    partition->delete_files(partition == &complete ? std::vector{inode_id, inode_id + 1}
-                                                   : std::vector{inode_id + 1});
+    partition->delete_files(partition == &complete ? std::vector{inode_id, partition->get_copy_id()}
+                                                   : std::vector{partition->get_copy_id()});
   }
   ASSERT_NE(complete.read_rows(), incomplete.read_rows());
   for (FrozenFilePartition* partition : {&complete, &incomplete})
