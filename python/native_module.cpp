@@ -63,6 +63,7 @@ void bind_file(py::module_& module) {
            })
       .def("read", read_bytes)
       .def("truncate", &File::truncate, ReleaseGil())
+      .def("register_writer", &File::register_writer, ReleaseGil())
       .def("get_status", &File::get_status, ReleaseGil());
   py::class_<FileCursor>(module, "FileCursor")
       .def(py::init<File, std::string>())

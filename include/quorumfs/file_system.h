@@ -126,6 +126,9 @@ class File {
   void truncate(uint64_t size) const;
   FileStatus get_status() const;
 
+  // Keeps a file in a write-once tree from freezing until close(). Without it, a handle of
+  // open_file() does so from its first write.
+  void register_writer() const;
   // Ends the writing through this handle and its copies, which freezes a file in a write-once tree.
   // The destruction of the last copy does so too. In an outage, the freeze follows after the
   // return.

@@ -25,4 +25,4 @@ The truncation of an ended generation reported success, which left such a descri
 
 ## Cost
 
-A program that opens a frozen or published file with `O_RDWR` only to read it now fails, unless it falls back. PROGRAMS
+A program that opens a frozen or published file with `O_RDWR` only to read it now fails, unless it falls back.

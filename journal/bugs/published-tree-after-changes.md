@@ -11,4 +11,4 @@ Found by models testing the administration commands and volumes.
 
 A process that entered a directory before `publish`, on a mount that did not use it again, gets an empty listing after `unpublish`. The inode is deleted, so nothing says that it was published.
 `ESTALE` for every directory that another client has removed would fail concurrent runs of `rm -rf` and `find`, which ignore only `ENOENT`. It was not built.
-The test is `test_process_that_entered_before_the_publication_gets_estale`.
+The test is `test_process_that_entered_before_publish_gets_estale`.

@@ -49,4 +49,4 @@ The first version let a reader's lookup prefer the node at the entry, which afte
 
 ## Cost
 
-COSTS
+Each lookup of a frozen file reads its caller's system call in `/proc`.

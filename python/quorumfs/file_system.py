@@ -69,6 +69,8 @@ class FileSystem:
         (access,) = letters & set("rwax")
         if access == "r":
             handle = self._client.open_file(os.fsencode(path))
+            if "+" in letters:
+                handle.register_writer()
         else:
             handle = self._client.create_file(os.fsencode(path), _CREATE_MODES[access], permissions)
         file = File(handle, os.fsdecode(path), mode)

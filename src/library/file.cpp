@@ -81,6 +81,8 @@ FileStatus File::get_status() const {
       }));
 }
 
+void File::register_writer() const { open_file_->register_writer(); }
+
 void File::close() const { open_file_->close_writer(); }
 
 }  // namespace quorumfs::api

@@ -22,6 +22,15 @@ void OpenFile::claim_file(Client& client, const FileAttributes& attributes) {
   is_write_once_ = attributes.needs_writer_registration();
 }
 
+void OpenFile::register_writer() {
+  if (!is_write_once_) return;
+  session_->run_operation([this](Client& client) {
+    WriterRegistry& writers = client.get_writer_registry();
+    if (!is_writer_.exchange(true)) writers.add_writer(*claim_);
+    return writers.ensure_registration(*claim_);
+  });
+}
+
 void OpenFile::close_writer() try {
   if (!is_writer_) return;
   session_->run_operation([this](Client& client) -> Task<Result<void>> {

@@ -32,6 +32,8 @@ class OpenFile {
       return is_write_once_ ? run_as_writer(client, change(client)) : change(client);
     });
   }
+  // See File::register_writer().
+  void register_writer();
   // See File::close().
   void close_writer();
 

@@ -228,6 +228,11 @@ Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
       co_await context.caller_inspector.read_system_call(request.get_caller().pid));
 }
 
+// A retained generation has no extended attributes of its own, so its readers get the inode's.
+Task<bool> may_read_next_generation(KernelRequest& request, const MountNode& node) {
+  co_return node.open_count > 0 || co_await follows_own_lookup(request, node);
+}
+
 // Returns the file that has replaced `node` since the lookup of the request's call by path. The
 // kernel has checked the permissions of `node`, so they must be equal. Errors: kFileGone.
 Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNode& node) {
@@ -278,7 +283,8 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   }
   QFS_CO_RETURN_IF_ERROR(check_attribute_namespace(name));
   Result<std::string> result = co_await context.client.get_extended_attribute(node->handle, name);
-  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+  if (has_error(result, ErrorCode::kFileGone) &&
+      co_await may_read_next_generation(request, *node)) {
     result = co_await context.client.get_extended_attribute({node->handle.inode_id, 0}, name);
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::string value, std::move(result));
@@ -296,7 +302,8 @@ KernelRequest::Handler handle_listxattr(KernelRequest& request, fuse_ino_t node_
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   auto result = co_await context.client.list_extended_attributes(node->handle);
-  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
+  if (has_error(result, ErrorCode::kFileGone) &&
+      co_await may_read_next_generation(request, *node)) {
     result = co_await context.client.list_extended_attributes({node->handle.inode_id, 0});
   }
   QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, std::move(result));

@@ -93,7 +93,7 @@ def test_names_outside_the_tree_are_validated(trees):
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue unpublished-empty-listing")
-def test_process_that_entered_before_the_publication_gets_estale(shared_cluster, shared_directories):
+def test_process_that_entered_before_publish_gets_estale(shared_cluster, shared_directories):
     tree = shared_directories[0] / "early"
     (tree / "package").mkdir(parents=True)
     with open_descriptor(tree, os.O_RDONLY) as directory:

@@ -298,6 +298,18 @@ def test_commands_and_library_freeze_files(shared_cluster, shared_directories):
     assert not is_frozen(directory / "open") and not is_frozen(directory / "old")
 
 
+def test_update_mode_of_the_library_prevents_the_freeze(shared_cluster, directories):
+    path = f"/{directories[0].name}/frame"
+    creator, worker = (quorumfs.FileSystem(shared_cluster.config_path) for _ in range(2))
+    with creator.open(path, "wb") as header_file:
+        header_file.write(b"header")
+        tile_file = worker.open(path, "r+b")
+    with tile_file:
+        assert not creator.is_frozen(path)
+        tile_file.write(b"H")
+    assert creator.is_frozen(path)
+
+
 def check_refusal_precedes_the_loss(path, expected_errno):
     contents = path.read_bytes()
     for flags in (os.O_WRONLY, os.O_RDWR | os.O_CREAT):

@@ -6,7 +6,7 @@ from test_recovery_inconsistencies import (  # noqa: F401
 )
 
 
-def test_published_tree_with_a_lost_directory_can_be_unpublished(cluster):
+def test_published_tree_with_a_lost_directory_can_be_unpublished(cluster):  # noqa: F811
     def publish_tree():
         create_directory_in_partition_1(cluster, "/tool/lib")
         cluster.run_command("publish", "--yes", "/tool")
