@@ -73,8 +73,11 @@ Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, s
 }
 
 Task<std::string> read_last_component(CallerInspector& inspector, SystemCall call) {
+  const bool takes_descriptor =
+      call.number == SYS_fchmodat || call.number == SYS_fchownat || call.number == SYS_utimensat;
+  const uint64_t address = call.arguments[takes_descriptor ? 1 : 0];
   co_return co_await inspector.run_memory_reader(
-      [call] { return read_path(call.thread_id, call.arguments[0]).value_or(SplitPath()).name; });
+      [call, address] { return read_path(call.thread_id, address).value_or(SplitPath()).name; });
 }
 
 }  // namespace quorumfs

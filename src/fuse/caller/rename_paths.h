@@ -12,7 +12,7 @@ enum class RenameRole { kAncestor, kSource, kSourceInTargetDirectory, kTarget };
 // Compares `name` with the last components of the paths of `call`, which must be a rename.
 // Returns kTarget if both match, or if a path is unreadable.
 Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, std::string name);
-// Returns the last component of the path in the first argument of `call`, or "" if it is
+// Returns the last component of the path whose file `call` changes, or "" if it is
 // unreadable.
 Task<std::string> read_last_component(CallerInspector& inspector, SystemCall call);
 // The same for the new path of mkdir, mknod, symlink, link or bind. Returns "" for other calls.

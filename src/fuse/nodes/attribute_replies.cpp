@@ -107,7 +107,12 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
   KernelAttributes& kernel_attributes = node.kernel_attributes;
   const TimePoint complete_time = find_complete_time(node, attributes, request_time);
   const uint64_t old_size = kernel_attributes.get_expected_size();
-  kernel_attributes.record_attributes(attributes, complete_time, context.get_time());
+  FileAttributes recorded = attributes;
+  // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.
+  if (attributes.is_frozen && attributes.link_count == 0) {
+    recorded.link_count = kernel_attributes.get_latest().link_count;
+  }
+  kernel_attributes.record_attributes(recorded, complete_time, context.get_time());
   const uint64_t size = kernel_attributes.get_expected_size();
   if (size < old_size && node.mapping.may_have_cached_pages)
     context.open_file_updater.record_kernel_size(node, size);

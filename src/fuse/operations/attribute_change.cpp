@@ -3,6 +3,7 @@
 #include "fuse/caller/path_calls.h"
 #include "fuse/immutable/write_once_truncation.h"
 #include "fuse/operations/acl_operations.h"
+#include "fuse/operations/replaced_file.h"
 
 namespace quorumfs {
 namespace {
@@ -111,13 +112,20 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
       !follows_repeated_lookup)
     co_return attributes;
 
-  // The file was replaced after this call's lookup. A recreation keeps all but the contents.
+  // The file was replaced after this call's lookup.
   if (!changes.size) {
-    attributes = co_await apply_as_caller(request, node, {node.handle.inode_id, 0}, changes);
-    if (!attributes && !has_error(attributes, ErrorCode::kFileGone)) co_return attributes;
+    const auto change = [&](FileHandle handle) {
+      return apply_as_caller(request, node, handle, changes);
+    };
+    QFS_CO_RETURN_IF_ERROR(co_await change_replaced_file(request, node, change));
+  } else {
+    // The kernel repeats truncate(2), so that it has the size of the file that is changed. Only the
+    // repeated truncation of an open counts as made just before the replacement.
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    if (changes.size != 0 || call.number == SYS_truncate) co_return attributes;
   }
-  // Otherwise the change counts as made just before the replacement. The reply describes the old
-  // generation, which descriptors and mappings may still read.
+  // The reply describes the old generation, which descriptors and mappings may still read.
   Result<FileAttributes> old_attributes = co_await context.client.get_attributes(node.handle);
   if (old_attributes) co_return old_attributes;
   co_return node.kernel_attributes.get_latest();

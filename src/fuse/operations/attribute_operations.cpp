@@ -3,12 +3,12 @@
 #include <sys/xattr.h>
 
 #include "fuse/caller/path_calls.h"
-#include "fuse/caller/rename_paths.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/nodes/link_removal.h"
 #include "fuse/operations/acl_operations.h"
 #include "fuse/operations/attribute_change.h"
+#include "fuse/operations/replaced_file.h"
 #include "fuse/pages/page_truncation.h"
 #include "protocol/metadata_methods.h"
 
@@ -16,8 +16,6 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
-// Bounds the repetitions of a change by path while other clients replace the file.
-constexpr int kMaxReplacementCount = 100;
 constexpr std::string_view kCapabilityAttributeName = "security.capability";
 
 // A flag of FileAttributes. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
@@ -71,9 +69,12 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
   if (attributes && attributes->is_frozen && attributes->link_count == 0) {
-    // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.
+    // A recreation keeps the file's names.
     const auto current = co_await context.client.get_attributes({node.handle.inode_id, 0});
     if (current) attributes->link_count = current->link_count;
+    FileAttributes latest = record_attributes(context, node, *attributes, request_time);
+    latest.link_count = attributes->link_count;
+    co_return latest;
   }
   if (attributes) co_return record_attributes(context, node, *attributes, request_time);
   // The cluster retains only regular files, but the kernel can still be using any other inode.
@@ -233,26 +234,6 @@ Task<bool> may_read_next_generation(KernelRequest& request, const MountNode& nod
   co_return node.open_count > 0 || co_await follows_own_lookup(request, node);
 }
 
-// Returns the file that has replaced `node` since the lookup of the request's call by path. The
-// kernel has checked the permissions of `node`, so they must be equal. Errors: kFileGone.
-Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNode& node) {
-  MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_caller().pid;
-  const EntryKey entry = context.node_selector.get_last_entry(thread_id);
-  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
-  const std::string name = co_await read_last_component(context.caller_inspector, call);
-  const std::shared_ptr<MountNode> parent = context.nodes.find_node_by_id(entry.parent_id);
-  if (parent && entry == node.dentry.key && entry == EntryKey(entry.parent_id, name)) {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
-                            co_await context.client.look_up_entry(parent->handle.inode_id, name));
-    const FileAttributes& checked = node.kernel_attributes.get_latest();
-    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid &&
-        file.has_same_acls(checked))
-      co_return file.handle;
-  }
-  co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
-}
-
 // Reports a length, for TruncationFilter. No program sees it, because the kernel follows a
 // program's query of the length with one of the value.
 KernelRequest::Handler reply_to_capability_query(KernelRequest& request, size_t buffer_size) {
@@ -351,15 +332,10 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   Result<void> result =
       co_await context.client.set_extended_attribute(node->handle, name, value, mode);
   if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
-    result = co_await context.client.set_extended_attribute({node->handle.inode_id, 0}, name, value,
-                                                            mode);
-    // After a rename, an unconditional change counts as made just before it.
-    if (has_error(result, ErrorCode::kFileGone) && flags == 0) result = {};
-    for (int attempt = 0; attempt < kMaxReplacementCount && has_error(result, ErrorCode::kFileGone);
-         ++attempt) {
-      QFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await find_replacement(request, *node));
-      result = co_await context.client.set_extended_attribute(handle, name, value, mode);
-    }
+    const auto change = [&](FileHandle handle) {
+      return context.client.set_extended_attribute(handle, name, value, mode);
+    };
+    result = co_await change_replaced_file(request, *node, change);
   }
   QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ import pytest
 
 from mount_support import FORK_CONTEXT, join_processes, open_descriptor, start_process
 from mount_variants import repeat_in_background
+from test_write_once_trees import render_frame
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
@@ -197,6 +199,21 @@ def test_file_that_gets_another_name_during_its_unlink_can_be_linked(shared_dire
             assert link_result.result() == 0 or errors[1] != 0
 
 
+@pytest.mark.parametrize("change, is_changed", [
+    (lambda path: os.truncate(path, 3), lambda status: status.st_size == 3),
+    (lambda path: os.chmod(path, 0o640), lambda status: status.st_mode & 0o777 == 0o640),
+    (lambda path: os.utime(path, (1, 1)), lambda status: status.st_mtime == 1),
+], ids=["truncate", "chmod", "utime"])
+def test_change_by_path_beside_a_deletion_applies_or_fails(shared_directories, change, is_changed):
+    first, second = (directory / "file" for directory in shared_directories)
+    delay = 0
+    for _ in range(ROUND_COUNT // 2):
+        with open_descriptor(second, os.O_RDONLY | os.O_CREAT, 0o600) as reader:
+            errors = run_overlapping_calls(lambda: change(first), second.unlink, delay)
+            delay = adjust_delay(delay, errors[0] == 0)
+            assert errors == [0 if is_changed(os.fstat(reader)) else errno.ENOENT, 0]
+
+
 def bind_socket(path):
     with socket.socket(socket.AF_UNIX) as server:
         server.bind(str(path))
@@ -222,3 +239,18 @@ def test_creation_at_the_new_name_of_a_moved_directory_gives_eexist(shared_direc
         for index in range(20):
             os.rename(second / f"old/{index}", second / f"new/{index}")
             assert get_errno(create, first / f"new/{index}") in (errno.EEXIST, errno.EADDRINUSE)
+
+
+def test_link_succeeds_after_a_reply_for_a_rewritten_frame(shared_directories):
+    """link(2) can wait for the inode's lock after its own GETATTR, and then uses this count."""
+    os.setxattr(shared_directories[0], "quorumfs.write_once", b"1")
+    first, second = (directory / "frame" for directory in shared_directories)
+    render_frame(second, b"first")
+    with open_descriptor(first, os.O_RDONLY) as reader:
+        render_frame(second, b"second")
+        path = f"/proc/{os.getpid()}/fd/{reader}"
+        os.chmod(path, 0o640)
+        command = ["stat", "--dereference", "--cached=always", "--format=%h", path]
+        assert subprocess.check_output(command, timeout=60) == b"1\n"
+        second.unlink()
+        assert os.fstat(reader).st_nlink == 0
