@@ -491,7 +491,8 @@ std::shared_ptr<WriteBuffer> acquire_write_buffer(MountContext& context, MountNo
   if (buffer && !buffer->has_failed()) return buffer;
   node.write_buffer = buffer = std::make_shared<WriteBuffer>(
       context.client, context.options, context.write_buffer_memory, node.handle,
-      std::bind_front(handle_buffered_commit, std::ref(context), node.node_id, origin));
+      std::bind_front(handle_buffered_commit, std::ref(context), node.node_id, origin),
+      context.refused_commits);
   if (node.kernel_attributes.get_latest().is_write_once) buffer->enable_commit_delay();
   return buffer;
 }
