@@ -132,6 +132,7 @@ Measurements and prototypes, including those that failed.
 Model-labelled reviews of designs and tests.
 
 - [Review of the changed tests, 3b7592b to 482ba17](reviews/changed-tests-review.md)
+- [The remaining limits of mappings, checked against the kernel's source](reviews/limits-of-mappings.md)
 - [Review of the changes for 0.6.0](reviews/review-of-0.6.0.md)
 - [Safety review](reviews/safety-review.md)
 - [Review of snapshots, mirrors and six limits of FUSE](reviews/snapshots-and-mirrors.md)
@@ -151,36 +152,59 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
+- [`backfill wait` aborted if partitions were added](bugs/backfill-wait-aborts-on-added-partition.md)
+- [`backfill wait` checked only a sample of the fragment files](bugs/backfill-wait-samples-files.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
 - [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
 - [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
 - [A backup had a frame's marker but not its contents](bugs/backup-is-not-one-instant.md)
+- [A backup retained later data in added partitions](bugs/backup-retains-added-partitions.md)
 - [One bad sector at a restart failed a whole disk](bugs/bad-sector-fails-disk.md)
 - [Locks on mapped files failed on a bind mount](bugs/bind-mount-locks.md)
+- [A bind-mounted file with a second name was not retained](bugs/bind-mounted-hard-link-unclaimed.md)
 - [A bootstrap that had failed on a bad disk could not be repeated](bugs/bootstrap-not-repeatable.md)
 - [`rm -r '[a,b]'` deleted `a` and `b`](bugs/bracket-arguments.md)
+- [One broken link stopped backfill](bugs/broken-link-stops-backfill.md)
+- [On a slow link, close dropped buffered frames that unbuffered writes stored](bugs/buffered-frames-on-slow-link.md)
 - [Some synchronous writes were buffered and then lost](bugs/buffered-synchronous-writes.md)
 - [Buffered writes were committed after the loss or release of a lock on another file](bugs/buffered-writes-outlast-locks.md)
+- [`truncate` and `chmod` succeeded without changing any file](bugs/change-by-path-not-applied.md)
 - [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
 - [A circuit breaker stayed open, and hid deletions](bugs/circuit-breaker-stays-open.md)
+- [A reader renewed its claims at a deposed leader](bugs/claims-renewed-at-deposed-leader.md)
 - [`ls` and `rm` differed from their namesakes](bugs/cli-namesake-differences.md)
 - [Commands exited with 0, or aborted, when their output failed](bugs/cli-output-errors.md)
 - [Writes failed while a client could not use its leader](bugs/client-cut-off-from-leader.md)
 - [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
+- [A new leader read the inodes of all open files before any write](bugs/cold-watches-block-leader.md)
 - [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
+- [Two backups to one path both succeeded](bugs/concurrent-backups-replaced-file.md)
 - [Most of a burst of directory moves failed](bugs/concurrent-directory-moves.md)
 - [Concurrent flushes made RocksDB delay writes](bugs/concurrent-flushes-stall-writes.md)
 - [Concurrent opens of a moved file failed](bugs/contended-transactions.md)
+- [The controller's recovery discarded paused members](bugs/controller-recovery-discarded-paused-members.md)
+- [A repeated conversion changed another volume's snapshot](bugs/conversion-changed-a-snapshot.md)
+- [Mirrors and restores dropped the attributes of trees](bugs/copies-dropped-tree-flags.md)
 - [`copy_file_range` dropped stores to the rest of a page](bugs/copy-drops-stores.md)
+- [A recursive copy overwrote a directory that nobody had named](bugs/copy-followed-directory-symlink.md)
 - [A recursive copy into its own source never ended](bugs/copy-into-source.md)
+- [`restore-path` succeeded across a restore](bugs/copy-succeeded-across-restore.md)
+- [`mkdir` gave `ESTALE` for a moved directory](bugs/creation-at-moved-directory-estale.md)
 - [Datagram nonces repeated after a virtual machine was cloned](bugs/datagram-nonces-after-cloning.md)
+- [The move of a directory into a deep tree fails unrelated writes](bugs/deep-move-fails-writes.md)
+- [`rm -r` of a deep tree did not end](bugs/deep-tree-removal.md)
+- [The deletion of a file ended its locks](bugs/deletion-ends-locks.md)
 - [`put` and `mv` replaced a destination after a failed lookup](bugs/destination-lookup-error.md)
 - [Two mounts lock one directory exclusively (not fixed)](bugs/directory-lock-is-local.md)
 - [`tar` failed on a tree that its mount had just finished](bugs/directory-size-fails-tar.md)
+- [Stores to a mapping of a frozen or published file were discarded](bugs/discarded-stores-to-frozen-file.md)
 - [A drain after a restore ended without copying anything](bugs/drain-after-restore.md)
 - [A drain waited for another node that was down](bugs/drain-waits-for-down-node.md)
 - [Damage reports beyond 1,024 were dropped](bugs/dropped-damage-reports.md)
 - [A signal, an exit or another request's timeout dropped dirty pages](bugs/dropped-page-writes.md)
+- [A change of leader lost pending deletions of fragments](bugs/election-loses-deletions.md)
+- [On slow disks, each election wastes several terms](bugs/elections-on-slow-disks.md)
+- [Restores took an empty path as the root](bugs/empty-path-meant-root.md)
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
 - [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
 - [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
@@ -188,39 +212,56 @@ The cause of each fault, its fix, and the rejected fixes.
 - [One failed disk blocked a file without a time limit](bugs/failed-disk-blocks-lease-recovery.md)
 - [A disk that returned EIO was not counted as failed](bugs/failed-disk-not-rebuilt.md)
 - [`getcwd` may fail after a lookup has failed in an outage (not reproduced)](bugs/failed-lookup-breaks-getcwd.md)
+- [A failed page write failed readers, and stayed in the page cache](bugs/failed-page-write.md)
 - [A transaction with a failed partition blocked a healthy one](bugs/failed-partition-blocks-healthy-one.md)
 - [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
 - [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
+- [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
 - [A former owner could change the mode, and some changes kept a setuid bit](bugs/former-owner-changes-mode.md)
+- [A step of the wall clock froze a file under its writer](bugs/freeze-after-clock-step.md)
+- [Files froze under a writer, or after its death](bugs/freeze-under-a-writer.md)
+- [Frozen files through the gateways](bugs/frozen-files-through-gateways.md)
 - [`fsck` reported no problem for unreadable files during a cleanup](bugs/fsck-misses-unreadable-files.md)
+- [`fsck` passed without checking a volume's snapshots](bugs/fsck-skipped-snapshots.md)
 - [The check for an unmounted disk missed a path with a symbolic link](bugs/fstab-symlink.md)
+- [fsync, write and close missed the loss of buffered writes](bugs/fsync-misses-dropped-writes.md)
 - [ftruncate beside an AIO write gave EIO](bugs/ftruncate-beside-aio.md)
 - [One full disk refused writes while its node had space](bugs/full-disk-of-a-node.md)
+- [Three hung disks with full queues make clients refuse every write](bugs/full-disk-queues-refuse-writes.md)
 - [A full log pipe hung a mount or node](bugs/full-log-pipe.md)
 - [One full file system stopped a partition, backups and restores](bugs/full-voter.md)
 - [`gc run` fails while leaders keep changing](bugs/gc-run-fails-under-load.md)
 - [`gc run` did not end while leaders changed](bugs/gc-run-without-end.md)
+- [`get -r` failed without privileges](bugs/get-failed-without-privileges.md)
 - [`get -r` cut files at an old size](bugs/get-stale-size.md)
 - [`get` truncated its destination first](bugs/get-truncates-destination.md)
+- [On a hard mount, a creation with O_RDWR gave ETIMEDOUT](bugs/hard-creation-times-out.md)
+- [`cluster init` misread fields of the host list](bugs/host-list-fields-misread.md)
 - [A test of the host resolver hangs](bugs/host-resolver-test-hangs.md)
 - [One HTTP request grew a node's memory without a limit](bugs/http-unbounded-buffer.md)
 - [Deleting a replica on a hung disk hung the node](bugs/hung-disk-blocks-event-loop.md)
+- [A rewritten file keeps its inode number, and every seventh handle collides](bugs/identity-of-rewritten-file.md)
 - [The test of an idle client depended on where the first leaders were elected](bugs/idle-client-test-depended-on-balancing.md)
 - [Some fatal signals did not end a call on a hard mount](bugs/ignored-fatal-signals.md)
 - [One unreadable fragment file stopped its disk's other work](bugs/inaccessible-fragment-file.md)
 - [The scrub read the index from a cache](bugs/index-not-scrubbed.md)
+- [Clients could use all inodes, after which no node started](bugs/inode-exhaustion.md)
 - [Inspecting a caller during its execve could deadlock the mount](bugs/inspection-during-execve.md)
 - [An interrupted backup left its file and its retention](bugs/interrupted-backup-leftovers.md)
 - [RWF_APPEND and offset -1 of io_uring overwrote acknowledged records](bugs/io-uring-appends-and-offsets.md)
 - [A vectored io_uring write tore, and a first read at offset -1 was repeated](bugs/io-uring-vectors-and-first-reads.md)
+- [Jobs that start together on many mounts of one host fail](bugs/job-start-regression.md)
+- [`--json` printed paths that did not exist](bugs/json-replaced-name-bytes.md)
 - [The documented key replacement dropped the options of `cluster init`](bugs/key-replacement.md)
+- [A shard that a read had found to be wrong counted as durable](bugs/known-wrong-shard-counts-as-durable.md)
 - [Inode numbers exceed 32 bits after a restore](bugs/large-inode-numbers-after-restore.md)
 - [A write that is too large for its link fails later writes (open)](bugs/large-write-on-slow-link.md)
 - [A delayed deletion could remove a shard after a restore](bugs/late-deletion-after-restore.md)
+- [A disk that was absent at one start left duplicate fragments](bugs/late-disk-keeps-duplicates.md)
 - [A rename that timed out applied later](bugs/late-rename.md)
 - [A write that timed out applied after a truncation](bugs/late-write.md)
 - [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
@@ -229,19 +270,26 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The library crashed its application at exit and at resource limits](bugs/library-ends-application.md)
 - [The library's calls by path gave `ESTALE` during a replacement](bugs/library-path-calls-estale.md)
 - [A crashed restore target with a fast clock undid later writes](bugs/lineage-from-wall-clock.md)
+- [`link` gave `ENOENT` after the removal of what seemed the last link](bugs/link-count-after-concurrent-link.md)
 - [A failed link count repair stalled, exited with 0 and could not be repeated](bugs/link-count-repair-failure.md)
 - [`admin recover` beside renames left wrong link counts](bugs/link-counts-beside-renames.md)
 - [`link` of a live file gave `ENOENT`](bugs/link-of-live-file-enoent.md)
+- [`link` of a write-once file gave `ENOENT` while it was rendered again](bugs/link-of-rewritten-frame.md)
 - [A listing through an NFS server omitted files during a cleanup](bugs/listing-offsets.md)
 - [A listing brought back a file that the same mount had deleted](bugs/listing-restores-deleted-file.md)
 - [Jobs wrote to the local directory under the mount point](bugs/local-directory-at-boot.md)
 - [A local writer hid other mounts' appends and mode changes](bugs/local-writer-hides-remote-changes.md)
+- [A lock grant shrank a buffered file in the kernel](bugs/lock-grant-shrinks-file.md)
+- [A killed lock holder's write replaced the next holder's](bugs/lock-passes-before-settlement.md)
 - [Many lock waiters failed their own calls and other files' writes](bugs/lock-queues.md)
 - [Two tests of lost locks depended on the ancestors of pytest](bugs/lock-tests-depend-on-ancestors.md)
 - [A killed holder kept its lock, or released its successor's](bugs/locks-of-killed-holders.md)
+- [A mount with many open files missed changes after a change of leader](bugs/long-registration-misses-changes.md)
 - [One long retention applied to all later backups](bugs/long-retention-never-ends.md)
 - [A loss of committed entries was not reported after 256 terms](bugs/loss-unreported-after-256-terms.md)
+- [After the procedure for lost committed changes, new files have wrong contents](bugs/lost-changes-reuse-ids.md)
 - [A former lock holder renamed, deleted and overwrote files](bugs/lost-lock-allows-changes.md)
+- [`maintenance start` succeeded while other nodes were down](bugs/maintenance-start-skips-checks.md)
 - [`makedirs` created the target of a dangling symlink](bugs/makedirs-through-symlink.md)
 - [Thousands of locks made a job's writes fail](bugs/many-locks-fail-writes.md)
 - [A lock call on a mapped file broke the caller's kernel lease](bugs/mapped-lock-breaks-kernel-lease.md)
@@ -249,28 +297,43 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A store to a mapping undid another mount's write, although both used locks](bugs/mappings-under-locks.md)
 - [Metadata filled the disks of all voters at once](bugs/metadata-fills-its-disks.md)
 - [Nothing scrubbed the store of the replicas](bugs/metadata-store-not-scrubbed.md)
+- [A mirror deleted the files of a volume in its target](bugs/mirror-emptied-nested-target.md)
+- [A mirror succeeded although its target differed](bugs/mirror-succeeded-with-wrong-target.md)
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
+- [`mkdir -p` in a snapshot hid all snapshots](bugs/mkdir-hid-snapshots.md)
 - [`mmap` during a large overwrite deadlocked its process](bugs/mmap-during-large-write.md)
 - [Live files gave `ESTALE` after another mount had moved their directory](bugs/moved-directory-estale.md)
+- [A live directory was listed as empty](bugs/moved-directory-marked-dead.md)
 - [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
+- [msync replaced another mount's appends with zeros](bugs/msync-zeroes-append.md)
+- [The NFS gateway admitted users whom an ACL or a snapshot's ancestors refuse](bugs/nfs-gateway-ignored-acls.md)
+- [Three faults of an NFS gateway's one process](bugs/nfs-workstations-shared-one-process.md)
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
 - [`node --check` accepted what the start refused](bugs/node-check.md)
+- [`volume delete -r` deleted another volume than `ls` showed](bugs/node-key-changed-the-root.md)
+- [The node key could not write after the withdrawal of `default`](bugs/node-key-used-default-credential.md)
 - [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
 - [One old `..` in a covered mount, not diagnosed](bugs/old-parent-in-covered-mount.md)
 - [`..` of a moved directory was the old parent on a slow cluster](bugs/old-parent-on-a-slow-cluster.md)
+- [One entry stopped a mirror for ever](bugs/one-entry-stopped-a-mirror.md)
 - [An open during the mount's own append left a short size](bugs/open-during-append.md)
 - [An open kept a writable mapping's stale pages after a change of leader](bugs/open-keeps-stale-pages.md)
 - [`status` and the dashboard were better than the truth](bugs/optimistic-health-reports.md)
+- [An orphan of another volume broke the root volume's snapshots](bugs/orphan-broke-root-snapshots.md)
 - [The abort of an orphaned branch deleted a directory that was in use](bugs/orphaned-branch-deletes-used-inode.md)
 - [A short network outage lost a deleted open file](bugs/outage-loses-deleted-file.md)
 - [Overlapping restores corrupted the namespace](bugs/overlapping-restores.md)
 - [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)
 - [An io_uring write was taken for the next part of an append](bugs/overwrite-taken-for-part-of-append.md)
 - [The installation did not apply the `net.core` settings](bugs/package-socket-buffers.md)
+- [Two mounts that appended to a buffered file and mapped it waited for each other](bugs/page-read-beside-buffered-write.md)
 - [Page writes landed after an open with O_TRUNC](bugs/page-writes-after-truncating-open.md)
 - [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
+- [Probes stopped backfill onto a disk that serves one operation at a time](bugs/probes-starve-a-serial-disk.md)
+- [Published trees after a recovery, a conversion or an early entry](bugs/published-tree-after-changes.md)
+- [`put` made a private file readable by everyone](bugs/put-discarded-permissions.md)
 - [A failed `put` deleted another client's file, or left its own unreported](bugs/put-failure.md)
 - [A `put` with an unknown outcome can have replaced the old file](bugs/put-unknown-rename.md)
 - [Python applied writes twice](bugs/python-repeated-writes.md)
@@ -279,12 +342,16 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A rack kept up to five fragments of a segment](bugs/rack-imbalance.md)
 - [Nothing scrubbed the journal of the replicas](bugs/raft-journal-not-scrubbed.md)
 - [A group had no leader for seconds after its faults had ended](bugs/raft-votes-are-not-repeated.md)
+- [Sequential reads collapse on a slow link (open)](bugs/read-ahead-floods-slow-link.md)
+- [A disk forgot the read errors of all but 64 fragments](bugs/read-errors-are-forgotten.md)
 - [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
 - [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
 - [Overwrites starved reads](bugs/read-starved-by-overwrites.md)
+- [`pickle.load` failed above 64 MiB](bugs/readinto-was-short.md)
 - [Ordinary reads were refused beside another thread's io_uring](bugs/reads-refused-beside-a-ring.md)
 - [Reads failed with one hung disk or two paused nodes](bugs/reads-with-stalled-disks.md)
 - [Copies and asynchronous reads ended early, and `sendfile` returned old bytes (fixed, except during faults)](bugs/reads-without-a-request.md)
+- [A reconnection ended a mount's notifications](bugs/reconnection-ends-notifications.md)
 - [A recovered partition stayed read-only although enough nodes ran](bugs/recovered-group-waits-for-down-nodes.md)
 - [Lease recovery commits a write with 10 or 11 shards](bugs/recovery-commits-ten-shards.md)
 - [A recovery led to the deletion of a retained backup's data](bugs/recovery-deletes-backup-data.md)
@@ -292,13 +359,19 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin recover` skipped and erased the most complete member](bugs/recovery-ignores-slow-member.md)
 - [Prepared branches kept their locks after `admin recover`](bugs/recovery-leaves-branch-locks.md)
 - [Files of a healthy partition were unreadable for 20 s after a recovery](bugs/recovery-loses-segment-records.md)
+- [A recovery of the controller undid a confirmed revocation](bugs/recovery-undid-revocation.md)
 - [`admin recover` undid one half of a transaction](bugs/recovery-undoes-half-a-transaction.md)
 - [A lossy recovery destroyed files that nobody had changed](bugs/recovery-undoes-swaps.md)
 - [`tail -F` stays with the old contents of a recreated file (not fixed)](bugs/recreation-keeps-inode-number.md)
+- [The recreation of an unlinked frozen file made replicas diverge](bugs/recreation-of-unlinked-file.md)
 - [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
+- [Writes to a deleted file give EIO just after an outage (open)](bugs/refusal-hides-deletion.md)
 - [A client refuses writes after its own pause](bugs/refusals-after-client-pause.md)
 - [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
+- [Commands reported a credential's refusals as lost nodes](bugs/refusals-reported-as-losses.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
+- [Six regressions from the fixes of the commands and mirrors](bugs/regressions-of-the-command-fixes.md)
+- [`--release=ID` released every backup](bugs/release-of-one-backup-released-all.md)
 - [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
 - [Replacing a dead mount exposed the local directory](bugs/remount-exposes-local-directory.md)
 - [`rm` of one link deleted a file with two names](bugs/removal-with-an-old-map-after-recovery.md)
@@ -308,16 +381,23 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
 - [Repair stalled on a full cluster of unequal nodes](bugs/repair-stalls-on-unequal-nodes.md)
+- [A repeated release undid a later hold](bugs/repeated-release-undid-hold.md)
 - [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
 - [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
+- [A replica was deleted by a map that had been replaced](bugs/replica-deleted-by-replaced-map.md)
+- [At a quota, a renderer emptied every frame and exited with 0](bugs/rerender-at-quota.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
 - [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
 - [After a restore, a leased write to a discarded file gave `ETIMEDOUT`](bugs/restore-leased-write-errno.md)
 - [`admin restore-path` made unbuffered logs buffered](bugs/restore-path-changes-buffering.md)
+- [`admin restore-path` copied files of other volumes](bugs/restore-path-ignored-credential.md)
 - [`admin restore-path` split a hard link that was being created](bugs/restore-path-splits-hard-link.md)
 - [One voter acknowledged writes after a restore or recovery](bugs/restore-serves-with-one-voter.md)
+- [`admin restore` filled the metadata disks](bugs/restore-without-space.md)
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
+- [A revoked mount could not load a new key](bugs/revoked-mount-refused-takeover.md)
+- [Merging and compaction took space that they could not give back](bugs/rewrites-fill-the-cluster.md)
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
 - [Route checks keep overloaded leaders overloaded](bugs/route-checks-sustain-an-overload.md)
 - [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
@@ -329,6 +409,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A client kept a segment on a hung disk](bugs/segment-on-hung-disk.md)
 - [`setxattr` by path gave `ESTALE` while the file was being replaced](bugs/setxattr-during-replacement.md)
 - [A pause of 8 s lost a lock](bugs/short-pause-loses-lock.md)
+- [After a buffered append, copies omitted acknowledged bytes](bugs/short-size-after-buffered-append.md)
+- [An applied write of a killed process left a short size in its own mount's kernel](bugs/short-size-after-killed-write.md)
 - [SIGTERM failed the lock calls on mapped files](bugs/sigterm-during-mapped-locks.md)
 - [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
 - [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
@@ -340,6 +422,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
 - [`.snapshots` exposed files that were never readable](bugs/snapshot-exposes-private-files.md)
+- [A snapshot gave a moved directory its old parent](bugs/snapshot-kept-old-parent.md)
+- [A recovery deleted a volume's snapshots](bugs/snapshots-deleted-after-recovery.md)
 - [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)
 - [copy_file_range between two mounts copied overwritten bytes](bugs/stale-copy-between-mounts.md)
 - [A mount kept a directory's old times](bugs/stale-directory-times.md)
@@ -348,26 +432,35 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Truncating opens from outside the mount's PID namespace gave ESTALE](bugs/stale-opens-across-pid-namespaces.md)
 - [An abandoned `replication` directory rolled the metadata back](bugs/stale-replica-directory.md)
 - [A writer was acknowledged before a running, connected mount knew its change](bugs/stale-size-in-outage.md)
+- [Copies and asynchronous reads ended early on a mount that was cut off](bugs/stale-size-on-cut-off-mount.md)
+- [After an open with O_PATH, other calls used its old attributes](bugs/stale-status-after-o-path.md)
 - [A start waited for a disk that began to hang during its recovery](bugs/start-waits-for-hung-disk.md)
 - [`status` was healthy before a voter replacement had ended](bugs/status-healthy-during-voter-replacement.md)
 - [`status` showed 14 shards for a write that had 12](bugs/status-misses-latest-writes.md)
+- [A rename deleted another user's file in a sticky directory](bugs/sticky-bit-checked-on-another-inode.md)
 - [A reader whose clock stopped returned old contents](bugs/stopped-clock-stale-read.md)
 - [A store that refilled a punched record was lost](bugs/store-after-hole-punch.md)
 - [A store to a mapping overwrites the other bytes of its page](bugs/store-overwrites-page.md)
 - [A store to the bytes of an unfinished write was lost](bugs/store-to-unfinished-write.md)
 - [A store undid a hole punch in its page](bugs/store-undoes-hole-punch.md)
 - [A store to a mapping undid the same mount's write](bugs/store-undoes-own-write.md)
+- [A write to other bytes of a page discarded its stores](bugs/stores-discarded-by-other-bytes.md)
 - [A full file system, or a minute without descriptors, failed disks until a restart](bugs/stores-fail-on-exhaustion.md)
+- [A symlink replaced the file to which it led](bugs/symlink-replaced-its-target.md)
 - [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
 - [syncfs succeeds although buffered writes are lost](bugs/syncfs.md)
+- [The takeover socket gave `/dev/fuse` to a container](bugs/takeover-admitted-containers.md)
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
 - [A mount exits when it cannot create a thread (open)](bugs/thread-limit.md)
 - [One name's timeout failed other calls in its directory](bugs/timeout-fails-other-names.md)
+- [The timer deleted the files of retained backups](bugs/timer-deleted-needed-backups.md)
 - [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)
 - [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
 - [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
 - [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
+- [Draining a truncated majority spreads the truncated copy (open)](bugs/truncated-majority.md)
+- [A truncating open of a frozen file made its change in a lookup, and then again](bugs/truncating-open-of-frozen-file.md)
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
@@ -382,6 +475,11 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Backups of 0.4.0 were checked by wall clocks, and gave false loss reports](bugs/version-1-backups.md)
 - [`backfill wait` succeeded for a file without any shard](bugs/wait-misses-lost-range.md)
 - [`backfill wait` ignored the data of backups](bugs/wait-skips-backup-data.md)
+- [A conversion skipped the tree of an unfinished `unpublish`](bugs/walk-took-refusal-for-removal.md)
+- [The watchdog kept the mount busy after a takeover](bugs/watchdog-kept-mount-busy.md)
 - [`status` showed writable space while writes gave `no_space`](bugs/writable-space-too-early.md)
+- [In an outage, a write waited behind a page fault or an attribute change](bugs/write-behind-kernel-lock.md)
 - [The default write depended on lease recovery](bugs/write-lease-default.md)
+- [Writes kept set-id bits](bugs/writes-kept-set-id-bits.md)
 - [Wrong shards stayed in backups and after unverified rebuilds](bugs/wrong-shards-not-corrected.md)
+- [A removed ACL took effect again in copies on XFS](bugs/xfs-restored-removed-acl.md)

@@ -49,3 +49,9 @@ def test_manual_index_lists_every_page():
     manual = ROOT / "docs"
     pages = {str(path.relative_to(manual)) for path in manual.glob("**/*.md")} - {"README.md"}
     assert pages == {name for name, _ in list_links(manual / "README.md")}
+
+
+def test_readme_lists_every_known_issue():
+    issue_ids = re.findall(r"^### (.*)", (ROOT / "docs/known-issues.md").read_text(), re.MULTILINE)
+    readme = (ROOT / "README.md").read_text()
+    assert re.findall(r"^- \[(.*)\]\(docs/known-issues.md#", readme, re.MULTILINE) == issue_ids
