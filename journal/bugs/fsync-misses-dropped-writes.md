@@ -13,4 +13,4 @@ An NFS gateway buffers nothing. The record would end with the mount process, whi
 **Cost.** Writes over NFS wait for their commits. The first `fsync` of a later descriptor can fail for a loss that `close` has already reported.
 
 **Tests.** `test_next_fsync_reports_a_loss_from_before_its_open` and `test_unbuffered_descriptor_reports_the_loss_of_another_descriptor` in `tests/cluster/mount/test_lost_writes.py`.
-Samba returns the error of `close` to its client, so it was not affected: `test_samba_reports_a_dropped_buffered_write`.
+Samba returns the error of `close` to its client, so it was not affected: `test_samba_reports_a_refused_write_to_a_buffered_tree`.
