@@ -10,6 +10,8 @@
 #include "protocol/controller_methods.h"
 #include "protocol/fragment_layout.h"
 #include "protocol/maintenance_methods.h"
+#include "protocol/metadata_methods.h"
+#include "protocol/segment_methods.h"
 #include "protocol/storage_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
@@ -155,6 +157,36 @@ TEST_F(FalseDeletionTest, NewLeaderDeletesTheFragmentsOfARecordThatItsPredecesso
   crash_nodes({get_leader_index(0)});
   ASSERT_GT(get_stored_bytes(), stored_bytes / 2);
   EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == 0; }, 1min));
+}
+
+TEST_F(FalseDeletionTest, SwapThatNamesAReclaimedSegmentDoesNotBringItsRecordBack) {
+  options_.partition_count = 1;
+  options_.node.maintenance.is_compaction_enabled = false;
+  start_cluster(14);
+  append_to_file("old", 100'000);
+  proto::Extent reclaimed_extent = get_inspection("old").extents.at(0);
+  get_value(run_reclamation());
+  append_to_file("live", 100'000);
+  const proto::Extent live_extent = get_inspection("live").extents.at(0);
+  ASSERT_NE(live_extent.segment_id(), reclaimed_extent.segment_id());
+  // The swap stays unconfirmed while a voter lacks it.
+  crash_nodes({(get_leader_index(0) + 1) % kMetadataNodeCount});
+  remove_file("old");
+  erase_segment_record(reclaimed_extent.segment_id());
+
+  proto::SwapExtentsRequest request;
+  request.set_inode_id(files_.at("live").handle.inode_id);
+  reclaimed_extent.set_file_offset(live_extent.length());
+  *request.add_expected_extents() = live_extent;
+  *request.add_expected_extents() = reclaimed_extent;
+  *request.add_replacement_extents() = live_extent;
+  *request.add_replacement_extents() = live_extent;
+  request.mutable_replacement_extents(1)->set_file_offset(live_extent.length());
+  ASSERT_GT(call_group(0, kSwapExtents, request).swapped_bytes(), 0);
+  simulator_.run_for(2min);
+  proto::GetLayoutsRequest query;
+  query.add_segment_ids(reclaimed_extent.segment_id());
+  EXPECT_EQ(call_group(0, kGetLayouts, query).layouts(0).locations_size(), 0);
 }
 
 TEST_F(FalseDeletionTest, TransientReadErrorsOnFiveNodesLoseNoData) {

@@ -5,6 +5,7 @@
 #include "storage/fragment_index.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -117,6 +118,18 @@ TEST_F(DiskFaultTest, ReadErrorThatFollowsATransientOneIsReported) {
   }
   simulator.run_for(70s);
   EXPECT_THAT(damaged_segments, ElementsAre(kKey.segment_id));
+}
+
+TEST_F(DiskFaultTest, ReadErrorIsRememberedAcrossARestart) {
+  options.scrub_bytes_per_second = 0;
+  store_range(kTenBlocks);
+  get_disk().fail_file_reads(get_fragment_path(kKey), 5 * kPageLength, 5 * kPageLength + 1);
+  EXPECT_TRUE(is_error(read(kTenBlocks), ErrorCode::kIoError));
+  stop_node();
+  get_value(start_node());
+  simulator.run_for(5min);
+  check_known_issue(!damaged_segments.empty(), "a restart forgets an unconfirmed read error",
+                    damaged_segments.size());
 }
 
 TEST_F(DiskFaultTest, ReadErrorDuringRecoveryKeepsAnAcknowledgedDirectWrite) {
