@@ -41,3 +41,9 @@ The concern was a disk that serves one operation at a time, on which more jobs c
 The incomplete runs on serial disks had stopped making progress, in both versions. That was not investigated. Large bursts are unchanged, and the change was not measured on real processes.
 
 **Test.** `ManySmallSegmentsAreBackfilledInTimeOntoASlowDisk`.
+
+## A failed attempt at the stall on serial disks
+
+The guess was that probes, which are not cancelled at their deadline, arrive faster than such a disk serves them. Making a probe wait while another is overdue was tried, and removed again.
+A new simulation, with 800 small segments and 1.5 s per operation, did not show the stall: the file survived four losses after 10 minutes with and without the change.
+The change only sped up the first five minutes, by about half. In both versions the disk's queue grew to over 300 s in the last minutes, from operations that were not identified.

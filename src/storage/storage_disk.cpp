@@ -100,25 +100,8 @@ Task<Result<Buffer>> StorageDisk::read_ranges(FragmentKey key, RangeSet ranges,
 
 Task<Result<std::vector<std::optional<RangeSet>>>> StorageDisk::get_durable_ranges(
     std::vector<FragmentKey> keys, bool is_index_only, Deadline deadline) {
-  // A probe outlives its deadline, so the repetitions would take all of a slow disk's time.
-  const auto has_no_overdue_probe = [this] {
-    return probe_deadlines_.empty() || *probe_deadlines_.begin() > runtime_.get_time();
-  };
-  if (!co_await probe_finished_.wait_until(has_no_overdue_probe, deadline)) {
-    co_return make_error(ErrorCode::kOverloaded, "disk {} has not finished an earlier probe",
-                         store_->get_disk_index());
-  }
-  co_return co_await run_detached(run_probe(std::move(keys), is_index_only, deadline),
-                                  operation_slots_, 1, deadline);
-}
-
-Task<Result<std::vector<std::optional<RangeSet>>>> StorageDisk::run_probe(
-    std::vector<FragmentKey> keys, bool is_index_only, Deadline deadline) {
-  const auto entry = probe_deadlines_.insert(deadline);
-  auto ranges = co_await load_durable_ranges(*store_, std::move(keys), is_index_only);
-  probe_deadlines_.erase(entry);
-  probe_finished_.notify_all();
-  co_return ranges;
+  return run_detached(load_durable_ranges(*store_, std::move(keys), is_index_only),
+                      operation_slots_, 1, deadline);
 }
 
 Task<Result<void>> StorageDisk::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "io/disk/stall_detector.h"
@@ -49,9 +48,6 @@ class StorageDisk {
   template <typename T>
   Task<Result<T>> run_detached(Task<Result<T>> operation, Semaphore& limit, uint64_t units,
                                Deadline deadline);
-  Task<Result<std::vector<std::optional<RangeSet>>>> run_probe(std::vector<FragmentKey> keys,
-                                                               bool is_index_only,
-                                                               Deadline deadline);
   void handle_timeout_change();
 
   Runtime& runtime_;
@@ -61,9 +57,6 @@ class StorageDisk {
   StallDetector stall_detector_;
   Semaphore read_memory_;
   Semaphore operation_slots_;
-  // Of the calls of get_durable_ranges() that use the disk.
-  std::multiset<Deadline> probe_deadlines_;
-  WaitQueue probe_finished_;
   std::optional<RateLimiter> scrub_rate_limiter_;
   TaskScope tasks_;
 };

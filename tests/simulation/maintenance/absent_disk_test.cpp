@@ -56,11 +56,12 @@ class AbsentDiskTest : public MaintenanceFixture {
 TEST_F(AbsentDiskTest, RebuiltCopyOrItsOriginalIsDeletedAfterTheDiskReturns) {
   const std::vector<int> nodes = start_with_file("file");
   close_segments();
-  const uint64_t stored_bytes = get_stored_bytes();
-  restart_nodes({nodes[0]}, /*lacks_used_disks=*/true);
-  get_value(wait_for_backfill(1min));
+  const std::set<int> used_disks = find_used_disks(nodes[0]);
+  crash_nodes({nodes[0]});
+  get_value(cluster_->start_node(nodes[0], used_disks));
+  ASSERT_TRUE(wait_until([&] { return find_used_disks(nodes[0]).size() == 2; }, 2min));
   restart_nodes({nodes[0]}, /*lacks_used_disks=*/false);
-  EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == stored_bytes; }, 1min));
+  EXPECT_TRUE(wait_until([&] { return find_used_disks(nodes[0]).size() == 1; }, 1min));
   crash_nodes({nodes.begin() + 1, nodes.begin() + 5});
   EXPECT_TRUE(are_files_intact());
 }

@@ -403,27 +403,6 @@ TEST_F(BackfillTest, ManySmallSegmentsAreBackfilledInTimeOntoASlowDisk) {
   EXPECT_TRUE(are_files_intact());
 }
 
-TEST_F(BackfillTest, ProbesLeaveTimeForBackfillOnADiskThatServesOneOperationAtATime) {
-  constexpr int kSegmentCount = 300;
-  start_cluster(14);
-  append_to_file("file", 1000);
-  const std::vector<int> nodes = get_shard_nodes("file");
-  crash_nodes({nodes[0]});
-  for (int index = 0; index < kSegmentCount; ++index) {
-    writer_.reset();
-    writer_ = cluster_->connect_client("writer");
-    append_to_file("file", 1000);
-  }
-  start_nodes({nodes[0]});
-  SimulatedResource& queue = cluster_->get_host(nodes[0]).get_disk().get_queue();
-  queue.set_limits({.operation_duration = 1500ms});
-  simulator_.run_for(10min);
-  crash_nodes({nodes[1], nodes[2], nodes[3], nodes[4]});
-  queue.set_limits({});
-  simulator_.run_for(20s);
-  EXPECT_TRUE(are_files_intact());
-}
-
 TEST_F(BackfillTest, SegmentWithoutAnAllowedTargetIsRewritten) {
   options_.node.maintenance.commit_grace_period = 5s;
   start_cluster(15);

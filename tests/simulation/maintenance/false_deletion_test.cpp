@@ -151,9 +151,9 @@ TEST_F(FalseDeletionTest, NewLeaderDeletesTheFragmentsOfARecordThatItsPredecesso
   get_value(run_reclamation());
   const uint64_t stored_bytes = get_stored_bytes();
   remove_file("file");
-  ASSERT_TRUE(
-      simulator_.run_until([&] { return get_metric("reclaimed_segments_total") > 0; }, 2min));
-  simulator_.run_for(100ms);
+  for (int step = 0; step < 2400 && get_stored_bytes() == stored_bytes; ++step)
+    simulator_.run_for(50ms);
+  ASSERT_LT(get_stored_bytes(), stored_bytes);
   crash_nodes({get_leader_index(0)});
   ASSERT_GT(get_stored_bytes(), stored_bytes / 2);
   EXPECT_TRUE(wait_until([&] { return get_stored_bytes() == 0; }, 1min));
