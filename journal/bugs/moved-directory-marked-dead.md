@@ -15,6 +15,8 @@ It does so only once, so the repeated lookup gets a node id that nothing else us
 | `ESTALE` for every mismatch | Two mounts that rotate one directory would see it as an error |
 | A private node for every removal | The kernel would detach the mounts below a directory whose removal then fails, and inotify would omit `IN_DELETE_SELF` |
 
+The first version ended the repetition at a lookup that found no entry. A model testing it got `ESTALE` in 9 of 193 renames, because the kernel looks the name up again after a failed revalidation.
+
 **Cost.** Lookups after a mismatch only. If the same call has already used its repetition, it gives `ESTALE` and changes nothing.
 
 **Tests.** `test_directory_that_is_moved_during_its_removal_stays_usable`, `test_rename_onto_a_directory_that_is_moved_repeatedly_succeeds`.

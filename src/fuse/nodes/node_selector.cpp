@@ -101,8 +101,6 @@ void NodeSelector::record_found_entry(pid_t thread_id, EntryKey entry, fuse_ino_
 
 void NodeSelector::record_absent_entry(pid_t thread_id, EntryKey entry, TimePoint now) {
   record_found_entry(thread_id, entry, 0, now);
-  std::optional<RepeatedRemoval>& removal = threads_.at(thread_id).repeated_removal;
-  if (removal && removal->entry == entry) removal.reset();
 }
 
 // The kernel always looks up a rename's target. For another entry it may have used the cached reply
