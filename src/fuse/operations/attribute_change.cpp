@@ -2,6 +2,7 @@
 
 #include "fuse/caller/path_calls.h"
 #include "fuse/immutable/write_once_truncation.h"
+#include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/acl_operations.h"
 #include "fuse/operations/replaced_file.h"
 
@@ -62,6 +63,24 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
   co_return co_await client.set_attributes(handle, {.clears_set_id_bits = true});
 }
 
+// No notification reports a mount's own change, and the kernel has not locked the file `handle`.
+// So if that is open here, only the kernel's repetition of the call can truncate it.
+Task<Result<FileAttributes>> truncate_replacement(KernelRequest& request, const MountNode& node,
+                                                  FileHandle handle, AttributeChanges changes) {
+  MountContext& context = request.get_context();
+  if (const auto other = context.nodes.find_node(handle); other && other->open_count > 0) {
+    co_return make_error(ErrorCode::kFileGone, "inode_id={} is open", handle.inode_id);
+  }
+  const TimePoint request_time = context.get_time();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await apply_as_caller(request, node, handle, changes));
+  if (const auto other = context.nodes.find_node(handle); other && other->open_count > 0) {
+    record_attributes(context, *other, attributes, request_time);
+    std::ignore = co_await context.attribute_refresher.refresh_attributes(other);
+  }
+  co_return attributes;
+}
+
 // After kFileGone from the truncation of an open, the kernel resolves the path again, but only
 // once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
 // fail.
@@ -119,11 +138,15 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
     };
     QFS_CO_RETURN_IF_ERROR(co_await change_replaced_file(request, node, change));
   } else {
-    // The kernel repeats truncate(2), so that it has the size of the file that is changed. Only the
-    // repeated truncation of an open counts as made just before the replacement.
+    // The repeated truncation of an open counts as made just before the replacement.
     const SystemCall call =
         co_await context.caller_inspector.read_system_call(request.get_caller().pid);
-    if (changes.size != 0 || call.number == SYS_truncate) co_return attributes;
+    const auto truncate = [&](FileHandle handle) {
+      return truncate_replacement(request, node, handle, changes);
+    };
+    if (changes.size != 0 || call.number == SYS_truncate) {
+      QFS_CO_RETURN_IF_ERROR(co_await change_replacement(request, node, truncate));
+    }
   }
   // The reply describes the old generation, which descriptors and mappings may still read.
   Result<FileAttributes> old_attributes = co_await context.client.get_attributes(node.handle);

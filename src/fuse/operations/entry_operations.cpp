@@ -171,6 +171,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   context.node_selector.record_found_entry(request.get_caller().pid, {parent, name}, entry.ino,
                                            context.get_time());
+  context.node_selector.record_name(request.get_caller().pid, name, context.get_time());
   node = context.nodes.get_node(entry.ino);
   node->dentry.recent_lookup.reset();
   remember_lookup(*node, call, context.get_time());

@@ -3,25 +3,42 @@
 #include "fuse/caller/rename_paths.h"
 
 namespace quorumfs {
+namespace {
 
-Task<Result<FileHandle>> find_replacement(KernelRequest& request, const MountNode& node) {
+Failure make_replacement_error() {
+  return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
+}
+
+}  // namespace
+
+Task<Result<std::string>> find_resolved_name(KernelRequest& request, const MountNode& node) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
   const EntryKey entry = context.node_selector.get_last_entry(thread_id);
+  // The kernel can have cached the attributes of another directory.
+  if (S_ISDIR(node.mode) || entry != node.dentry.key) co_return make_replacement_error();
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
-  const std::string name = co_await read_last_component(context.caller_inspector, call);
+  const std::string path_name = co_await read_last_component(context.caller_inspector, call);
+  if (entry == EntryKey(entry.parent_id, path_name)) co_return path_name;
+  if (path_name.empty()) co_return make_replacement_error();
+  const std::optional<std::string> name =
+      context.node_selector.find_repeated_name(thread_id, path_name, context.get_time());
+  if (name && entry == EntryKey(entry.parent_id, *name)) co_return *name;
+  co_return make_replacement_error();
+}
+
+Task<Result<FileHandle>> find_replacement(MountContext& context, const MountNode& node,
+                                          EntryKey entry, std::string name) {
   const std::shared_ptr<MountNode> parent = context.nodes.find_node_by_id(entry.parent_id);
-  // The kernel can have cached the attributes of a directory.
-  if (parent && !S_ISDIR(node.mode) && entry == node.dentry.key &&
-      entry == EntryKey(entry.parent_id, name)) {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
-                            co_await context.client.look_up_entry(parent->handle.inode_id, name));
-    const FileAttributes& checked = node.kernel_attributes.get_latest();
-    if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid &&
-        file.has_same_acls(checked))
-      co_return file.handle;
+  if (!parent) co_return make_replacement_error();
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                          co_await context.client.look_up_entry(parent->handle.inode_id, name));
+  const FileAttributes& checked = node.kernel_attributes.get_latest();
+  if (file.mode == checked.mode && file.uid == checked.uid && file.gid == checked.gid &&
+      file.has_same_acls(checked) && file.is_write_once == checked.is_write_once) {
+    co_return file.handle;
   }
-  co_return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
+  co_return make_replacement_error();
 }
 
 }  // namespace quorumfs
