@@ -26,3 +26,4 @@ The truncation of an ended generation reported success, which left such a descri
 ## Cost
 
 A program that opens a frozen or published file with `O_RDWR` only to read it now fails, unless it falls back.
+SQLite does: it reads the database, and reports a write as one to a read-only database. numpy's `mmap_mode="r"` works, and `"r+"` raises `PermissionError`. Both gateways read. h5py was not tried.

@@ -17,7 +17,7 @@ A restarted replica indexed both rows, and later deleted a file that the others 
 
 ## Tests
 
-`UnlinkedRecreationTest`.
+`UnlinkedRecreationTest`. A real cluster that 0.6.0 had damaged was also upgraded node by node. Its replicas still differed then, and a backup failed in one of two runs. After the finalization all nine were equal, and the backup succeeded.
 
 ## Cost
 

@@ -37,9 +37,13 @@ The SETATTR commits once, by inode, through the lock fence. No record of a call 
 The first version let a reader's lookup prefer the node at the entry, which after a refused call was the private one. The reader got `ESTALE` twice.
 `test_truncating_open_that_the_kernel_refuses_changes_nothing` found it.
 
+It also reserved a node for a caller without write permission. A model testing the change saw the readers' paths marked "(deleted)", and other opens stalled for 1 s.
+Now the mode must at least allow the write. Requiring certain permission would have spent the kernel's repetition for every user of a supplementary group.
+
 ## Remaining limits
 
 - The open gives `ESTALE`, with no change, if the file freezes between its lookup and its open in both attempts, and a reader on that mount holds the second generation for over 1 s.
+- A call that the kernel refuses although the mode allows it, as for a non-member of the group, or that a quota refuses, still unhashes the readers' dentry. It can delay another open by 1 s.
 - A reader's lookup between the call's lookup and its SETATTR unhashes the writer's dentry, so `/proc/PID/fd` shows "(deleted)". The descriptor works.
 
 ## Tests
@@ -49,4 +53,13 @@ The first version let a reader's lookup prefer the node at the entry, which afte
 
 ## Cost
 
-Each lookup of a frozen file reads its caller's system call in `/proc`.
+Each lookup of a frozen file reads its caller's system call in `/proc`. A render makes one more query, for the quota, but resolves its name less often and makes no second truncation.
+
+The table has medians of 200 calls in ms, for three alternating runs on 14 local nodes with frames of 100 kB. The host had a load of 150 from other work, so the differences are within the noise.
+
+| Call | 0.6.0 | Now |
+|---|---|---|
+| Write a new frame | 19.9, 7.4, 17.9 | 16.0, 20.1, 18.4 |
+| Render it again | 27.0, 30.4, 34.9 | 26.8, 27.1, 21.9 |
+| `open` and `close` of a frozen frame | 0.74, 1.00, 2.80 | 0.48, 4.09, 2.55 |
+| `stat` | 0.59, 1.80, 1.36 | 0.57, 1.65, 2.59 |

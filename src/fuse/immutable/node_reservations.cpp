@@ -16,6 +16,16 @@ constexpr Duration kMaxWaitTime = 1s;
 // Beyond this count, the calls of the threads that have exited are removed.
 constexpr size_t kMaxCallCount = 4096;
 
+// Returns false if the mode denies the write to the thread, which has a request in progress.
+bool may_have_write_permission(MountContext& context, pid_t thread_id, const FileAttributes& file) {
+  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+    const fuse_ctx& caller = link.request->get_caller();
+    // With an ACL, the group's bits are its mask.
+    const uint32_t write_bits = caller.uid == file.uid ? S_IWUSR : S_IWGRP | S_IWOTH;
+    return caller.pid == thread_id && (caller.uid == 0 || (file.mode & write_bits) != 0);
+  });
+}
+
 }  // namespace
 
 Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
@@ -30,6 +40,9 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
     needs_reservation =
         (co_await is_truncating_call(context_.caller_inspector, thread_id)).value_or(is_repeated);
   }
+  // A reservation unhashes the readers' dentry, so a caller that needs a capability repeats first.
+  if (needs_reservation && !is_repeated)
+    needs_reservation = may_have_write_permission(context_, thread_id, file);
   // The kernel detaches the mounts on an entry whose node changes.
   if (!needs_reservation || context_.mount_table_monitor.leads_to_mount_point(lookup.entry)) {
     end_call(thread_id);

@@ -133,14 +133,32 @@ def test_descriptor_of_a_truncating_open_is_that_of_the_new_file(paths):
 
 
 @requires_root
-def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths):
+def test_user_with_write_permission_renders_a_frame_again(paths):
+    def render_again():
+        os.close(os.open("frame", os.O_RDWR | os.O_TRUNC, dir_fd=directory))
+
+    paths[0].parent.chmod(0o755)
+    os.chown(paths[0], 0, 4321)
+    paths[0].chmod(0o664)
+    with open_descriptor(paths[0].parent, os.O_RDONLY) as directory:
+        run_as_user(1234, render_again, groups=[4321])
+    assert paths[1].read_bytes() == b""
+
+
+@requires_root
+@pytest.mark.parametrize("mode", [0o644, 0o664])
+def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths, mode):
     def open_without_permission():
         with expect_errno(errno.EACCES):
             os.open("frame", os.O_WRONLY | os.O_TRUNC, dir_fd=directory)
 
     paths[0].parent.chmod(0o755)
-    with open_descriptor(paths[0].parent, os.O_RDONLY) as directory:
+    paths[0].chmod(mode)
+    with open_descriptor(paths[0].parent, os.O_RDONLY) as directory, \
+            open_descriptor(paths[0], os.O_RDONLY) as reader:
         run_as_user(1234, open_without_permission)
+        if mode == 0o644:
+            assert os.readlink(f"/proc/self/fd/{reader}") == str(paths[0])
     assert [path.read_bytes() for path in paths] == [b"first"] * 2
     render_frame(paths[1], b"second")
     assert paths[0].read_bytes() == b"second"
