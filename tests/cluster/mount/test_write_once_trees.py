@@ -146,7 +146,8 @@ def test_user_with_write_permission_renders_a_frame_again(paths):
 
 
 @requires_root
-@pytest.mark.parametrize("mode", [0o644, 0o664])
+@pytest.mark.parametrize("mode", [0o644, pytest.param(0o664, marks=pytest.mark.xfail(
+    raises=KnownIssue, strict=True, reason="known issue refused-truncation-unhashes-path"))])
 def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths, mode):
     def open_without_permission():
         with expect_errno(errno.EACCES):
@@ -157,11 +158,11 @@ def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths, mode):
     with open_descriptor(paths[0].parent, os.O_RDONLY) as directory, \
             open_descriptor(paths[0], os.O_RDONLY) as reader:
         run_as_user(1234, open_without_permission)
-        if mode == 0o644:
-            assert os.readlink(f"/proc/self/fd/{reader}") == str(paths[0])
+        reader_path = os.readlink(f"/proc/self/fd/{reader}")
     assert [path.read_bytes() for path in paths] == [b"first"] * 2
     render_frame(paths[1], b"second")
     assert paths[0].read_bytes() == b"second"
+    check_known_issue(reader_path == str(paths[0]), f"reader_path={reader_path}")
 
 
 @pytest.mark.parametrize("mode", ["wb", "w+b"])
