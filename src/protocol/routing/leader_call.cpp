@@ -13,9 +13,10 @@ constexpr Duration kMaxRouteCheckDelay = 800ms;
 constexpr Duration kMaxRouteCheckInterval = 4s;
 // A busy leader answers or refuses a commit within this time.
 constexpr Duration kBusyRouteCheckDelay = 1500ms;
-// A late heartbeat must not add load to a congested node, but a relay is needed before the node
-// counts as down.
+// No write needs the controller, and most failovers end sooner.
 constexpr Duration kControllerRouteCheckDelay = 1500ms;
+// A congested node keeps its connection, and a late heartbeat must not add to its load.
+constexpr Duration kConnectedControllerRouteCheckDelay = 10s;
 // A call with more time left can repeat a refused attempt, so it must not compete with writes for
 // the priority of GroupCallOptions::repetition_method_id.
 constexpr Duration kMaxRepetitionTimeout = 2s;
@@ -120,10 +121,15 @@ class LeaderCall {
   bool is_controller_call() const { return call_.locator.get_group_id() == kControllerGroupId; }
 
   void check_route() {
+    const std::optional<Peer> leader = find_leader_to_probe();
+    if (!leader) return;
     Duration delay = call_.context.is_cluster_busy() ? kBusyRouteCheckDelay : 0s;
-    if (is_controller_call()) delay = kControllerRouteCheckDelay;
-    if (const std::optional<Peer> leader = find_leader_to_probe())
-      route_.start_check(*leader, call_.locator.get_leadership().term, delay);
+    if (is_controller_call()) {
+      delay = call_.context.rpc_client.is_connected(*leader, Lane::kLatency)
+                  ? kConnectedControllerRouteCheckDelay
+                  : kControllerRouteCheckDelay;
+    }
+    route_.start_check(*leader, call_.locator.get_leadership().term, delay);
   }
 
   void compare_routes() {

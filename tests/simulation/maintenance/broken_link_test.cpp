@@ -35,6 +35,17 @@ TEST_F(BrokenLinkTest, NodeThatCannotReachTheControllersLeaderStaysUp) {
       1min));
 }
 
+TEST_F(BrokenLinkTest, NodeWhoseOpenConnectionToTheControllerBreaksIsUpAgainWithinAMinute) {
+  start_cluster(kShardCount);
+  simulator_.block_both_directions(fmt::format("node.{}", get_leader_index(kControllerGroupId)),
+                                   fmt::format("node.{}", kNodeIndex));
+  simulator_.run_for(1min);
+  const auto is_down = [&] {
+    return get_view().find_node(get_node_id(kNodeIndex))->state() != proto::NODE_STATE_UP;
+  };
+  EXPECT_FALSE(wait_until(is_down, 1min));
+}
+
 TEST_F(BrokenLinkTest, LeaderThatCannotReachTheNodeHandsOver) {
   ASSERT_NO_FATAL_FAILURE(write_while_node_is_down());
   restart_without_link_to_leader(0);
