@@ -331,7 +331,6 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
-- [Probes stopped backfill onto a disk that serves one operation at a time](bugs/probes-starve-a-serial-disk.md)
 - [Published trees after a recovery, a conversion or an early entry](bugs/published-tree-after-changes.md)
 - [`put` made a private file readable by everyone](bugs/put-discarded-permissions.md)
 - [A failed `put` deleted another client's file, or left its own unreported](bugs/put-failure.md)
@@ -365,6 +364,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`tail -F` stays with the old contents of a recreated file (not fixed)](bugs/recreation-keeps-inode-number.md)
 - [The recreation of an unlinked frozen file made replicas diverge](bugs/recreation-of-unlinked-file.md)
 - [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
+- [A sweep warned of references to a reclaimed segment](bugs/references-without-record.md)
 - [Writes to a deleted file give EIO just after an outage (open)](bugs/refusal-hides-deletion.md)
 - [A client refuses writes after its own pause](bugs/refusals-after-client-pause.md)
 - [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
