@@ -1,12 +1,19 @@
-# A client's first write is refused if it cannot reach two other leaders
+# A client's first write is refused if it cannot reach two other leaders (open)
 
 Found by a model testing the deadlines.
 
-**Cause.** Any partition can open a segment. The client asks a second one after 0.4 s and a third after 1.2 s, but a write has 1 s for its shards. The request looked for a relay only after 2 s, because it has a timeout of 6 s.
+**Cause.** Any partition can open a segment. The client asks a second one after 0.4 s and a third after 1.2 s, but a write has 1 s for its shards. The request looks for a relay only after 2 s, because it has a timeout of 6 s.
 
-**Failed attempt.** Asking a further partition every 300 ms fixed the case. But busy leaders then opened more segments that stayed empty, and their probes exceeded the limit of `BusyLeadersBatchTheProbesOfOpenSegments`.
+**Failed attempts.** Both fixed the case, and both took `BusyLeadersBatchTheProbesOfOpenSegments` beyond its limit of 224 probes.
 
-**Fix.** The first request has the timeout of a write, so it looks for a relay as early as a commit does. That opens no further segment. The later requests keep 6 s, for the queue of an overloaded leader.
-With one partition, the only request keeps 6 s too.
+| Attempt | Probes |
+|---|---|
+| Ask a further partition every 300 ms | 225 |
+| Give the first request the timeout of a write, so that it looks for a relay as early as a commit does (`dcba8abb`) | 241. Busy leaders refuse that request sooner, and 86 segments were requested instead of 80 |
 
-**Test.** `ClientWithoutASegmentWritesAlthoughItCannotReachTwoOtherLeaders`. 11 of its 40 clients were refused without the fix.
+The first guess was that more empty segments cause the probes. That is at most a part of it: with seeds 1 to 8, the unchanged client has 72 to 295 probes, and the second attempt 72 to 241.
+So seed 6 exceeds the limit without either change, for a cause that is not known yet.
+
+**Left to try.** Keep the timeout of 6 s, and let an option of the call check the route early.
+
+**Test.** `ClientWithoutASegmentWritesAlthoughItCannotReachTwoOtherLeaders`, which is reported as skipped while it fails.

@@ -2,7 +2,6 @@
 
 #include "cluster/partition_counts.h"
 #include "protocol/segment_methods.h"
-#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
@@ -33,20 +32,15 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
 
   Result<SegmentId> result = make_error(ErrorCode::kUnavailable, "no partition answered");
   WaitQueue attempt_finished;
-  const auto call_partition = [&](PartitionId partition, Deadline call_deadline) -> Task<void> {
-    auto response = co_await group_client_.call(partition, kOpenSegment, request, call_deadline);
+  const auto call_partition = [&](PartitionId partition) -> Task<void> {
+    auto response = co_await group_client_.call(partition, kOpenSegment, request, deadline);
     if (!result) result = std::move(response).map(&proto::OpenSegmentResponse::segment_id);
     attempt_finished.notify_all();
   };
   TaskScope attempts(runtime_);
   const uint64_t first_partition = runtime_.get_random_below(partition_count);
   for (uint32_t i = 0; i < std::min(partition_count, kMaxOpenAttemptCount) && !result; ++i) {
-    // With the timeout of a write, a call looks for a relay as early as a commit does. The later
-    // calls have the time to wait in the queue of an overloaded leader.
-    const bool is_short = i == 0 && partition_count > 1;
-    attempts.spawn(call_partition(
-        (first_partition + i) % partition_count,
-        is_short ? std::min(deadline, runtime_.get_time() + kDefaultWriteTimeout) : deadline));
+    attempts.spawn(call_partition((first_partition + i) % partition_count));
     co_await attempt_finished.wait(
         std::min(deadline, runtime_.get_time() + kFirstOpenHedgeDelay * (1 << i)));
   }
