@@ -102,6 +102,7 @@ Measurements and prototypes, including those that failed.
 - [Measured costs of the components, up to 0.5.0](experiments/component-costs.md)
 - [pjdfstest, fsx and real programs on a mount of 0.6.0](experiments/conformance.md)
 - [What the fixes and the restructuring of 0.6.0 cost a write](experiments/cost-of-the-0.6.0-restructuring.md)
+- [What the fixes of 0.7.0 cost](experiments/cost-of-the-0.7.0-fixes.md)
 - [Processor time per write](experiments/cpu-per-write.md)
 - [Earlier figures on one host](experiments/earlier-one-host-figures.md)
 - [Final checks of 0.6.0](experiments/final-checks-0.6.0.md)
@@ -217,7 +218,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
 - [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
-- [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
+- [A client's first write is refused if it cannot reach two other leaders (open)](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
@@ -371,6 +372,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Commands reported a credential's refusals as lost nodes](bugs/refusals-reported-as-losses.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
 - [Six regressions from the fixes of the commands and mirrors](bugs/regressions-of-the-command-fixes.md)
+- [Relayed heartbeats keep an unreachable node up (open)](bugs/relayed-heartbeats-hide-a-lost-node.md)
 - [`--release=ID` released every backup](bugs/release-of-one-backup-released-all.md)
 - [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
 - [Replacing a dead mount exposed the local directory](bugs/remount-exposes-local-directory.md)

@@ -1,0 +1,20 @@
+# What the fixes of 0.7.0 cost
+
+`e01208b5` and `95b16292` alternated three times on an otherwise idle 32-core machine, with 18 nodes and two mounts. Times are in ms, in the order of the runs.
+
+The nights ran `quorumfs bench night --slow-percent 1`: 2,000 writes/s from 40 library clients for 15 s, and 500 writes/s through both mounts for 10 s. Only writes to deleted files failed.
+The other rows are means over 300 files of 256 KiB in a write-once tree, used by one thread. The second mount reads them.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Library, p99 of a write | 10.0, 9.9, 11.8 | 10.6, 14.3, 10.8 |
+| Library, p50 | 4.7, 4.8, 5.3 | 5.0, 5.8, 4.7 |
+| Mounts, p99 of a write | 11.3, 14.0, 10.2 | 14.6, 13.1, 9.0 |
+| Writing a new frame | 6.3, 6.7, 6.9 | 6.3, 7.1, 6.6 |
+| Writing a frozen frame again | 12.9, 12.6, 13.2 | 10.0, 10.2, 10.3 |
+| First read of a frame | 4.9, 4.3, 4.3 | 4.8, 4.5, 4.2 |
+| Second read | 2.0, 1.9, 2.2 | 2.3, 2.2, 2.0 |
+| `stat` | 0.67, 0.67, 0.80 | 0.92, 0.85, 0.85 |
+
+The median p99 of the library is 7% higher, which is within the range of 0.6.0. In the run with 14.3 ms, the machine's CPUs waited five times as long for their host as in the others.
+`stat` takes about a quarter longer, probably because a lookup reads its caller's system call.
