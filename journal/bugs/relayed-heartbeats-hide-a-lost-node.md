@@ -3,7 +3,7 @@
 Found by a model testing the fix for one broken link to the controller's leader, which causes it.
 
 **How it shows.** A storage node reaches five followers of the controller, and no other process. It stays `up`, so its sealed fragments and its voters are never rebuilt. `status` shows that it does not respond, and 13 shards.
-After four further losses, files were unreadable. 0.6.0 declares that node dead, and repairs its data.
+After four further losses, files were unreadable. 0.6.0 declared that node dead and repaired its data in 3 of 4 runs.
 
 **Cause.** One link to one follower now carries the heartbeats. A leader checks the sealed segments of a node only when the map changes that node's state.
 0.6.0 has the same gap for a node that reaches only the controller's leader.

@@ -71,6 +71,8 @@ def test_listing_succeeds_during_deletions(gateway, directory, version):
                 assert client.list_directory(f"/{directory.name}") >= kept_names
             removal.result()
         assert client.list_directory(f"/{directory.name}") == kept_names
+        # An NFS 4 open needs a lease, which libnfs has not renewed during the listings.
+        client = gateway.connect_client(5001, version=version)
         with expect_errno(errno.ENOENT):
             client.open_file(f"/{directory.name}/001", os.O_RDONLY)
 

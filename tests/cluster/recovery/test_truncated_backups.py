@@ -65,6 +65,10 @@ def test_only_intact_backups_pass_the_verification(shared_cluster, tmp_path):
             assert "is incomplete" in verify_backup(remove_rows(backup, key_tags)), key_tags
 
     for archive_path in ARCHIVE_DIRECTORY.glob("*.tar.xz"):
+        with tarfile.open(archive_path) as archive:
+            # An incremental backup needs its base in the same directory.
+            archive.extractall(tmp_path, [member for member in archive
+                                          if member.name == "backup.base"])
         for backup in read_released_backups(archive_path):
             # The cluster id is compared after the verification.
             assert "the backup is of cluster" in verify_backup(backup), archive_path
