@@ -16,6 +16,16 @@ Found by a model that reran the earlier reproducers against 0.6.0.
 - A slow write alone starts no search for waiters. The evidence is a write that directly follows one of another thread. The waiters that the first search then finds count as having begun with the earlier write, so the deadline holds as before.
 - The mount tables are polled only after a lookup of an entry that exists, which `mount(2)` needs for its paths. A poll resolves one path per process.
 
+**Result.** Six runs alternated with 0.5.0 on 8 CPUs of a virtual machine whose host was busy. Other tests ran beside the first three.
+
+| Version | Jobs with an error | Longest write, s |
+|---|---|---|
+| 0.5.0 | 49, 56, 0, 0, 0, 22 | 0.7 to 2.2 |
+| With the fix | 0, 50, 2, 0, 34, 36 | 1.5 to 2.5 |
+| 0.6.0, one run | 250 | 4.9 |
+
+So the collapse is gone, but three runs without a failed job have not been shown. 0.5.0 failed on that machine too, so these runs cannot exclude a smaller third cause.
+
 **Options that were rejected.**
 
 | Option | Reason |
