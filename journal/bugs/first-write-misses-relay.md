@@ -12,7 +12,7 @@ Found by a model testing the deadlines.
 | Give the first request the timeout of a write, so that it looks for a relay as early as a commit does (`dcba8abb`) | 241. Busy leaders refuse that request sooner, and 86 segments were requested instead of 80 |
 
 The first guess was that more empty segments cause the probes. That is at most a part of it: with seeds 1 to 8, the unchanged client has 72 to 295 probes, and the second attempt 72 to 241.
-So seed 6 exceeds the limit without either change, for a cause that is not known yet.
+So seed 6 exceeded the limit without either change. [That cause](new-leader-probes-twice.md) is fixed.
 
 **Left to try.** Keep the timeout of 6 s, and let an option of the call check the route early.
 

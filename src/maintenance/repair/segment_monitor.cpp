@@ -77,6 +77,11 @@ void update_observed_ranges(const SegmentSnapshot& snapshot, bool is_closed, Tim
   }
 }
 
+void settle_ranges(const RangeSet& ranges, SegmentHealth& health) {
+  health.settled_ranges.add(ranges);
+  health.observed_ranges.add(ranges);
+}
+
 // Returns the fewest shards of a recoverable range. In an open segment, a range outside
 // `settled_ranges` may be a stripe in flight. It counts as having at least the write quorum, if
 // that many nodes answered.
@@ -382,6 +387,13 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   const bool is_closed = record->is_sealed() || epochs_.is_segment_closed(segment_id);
   const uint64_t wait_generation = waits_.get_generation();
   CheckedRedundancy redundancy = get_best_redundancy(record->layout());
+  // A new leader needs the references of each open segment. If it read them after the probe, they
+  // would include later writes, and each segment would need a second, unbatched probe.
+  std::optional<SegmentReferences> earlier_references;
+  if (!is_closed && !health.has_been_checked && !health.is_redundancy_known) {
+    auto references = co_await context_.shared.references.collect_segment_references(segment_id);
+    if (references) earlier_references = std::move(*references);
+  }
   // A wait needs the lengths of the files, also of a node that has not finished its survey.
   SegmentSnapshot snapshot =
       co_await (waits_.is_segment_awaited(segment_id) ? prober_.probe_segment(record->layout())
@@ -396,7 +408,11 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   if (may_have_lost_shards &&
       count_lowest_redundancy(assessment, is_closed, health.settled_ranges) >
           assessment.snapshot->get_lowest_shard_count(assessment.recoverable_ranges)) {
-    co_await settle_referenced_ranges(*record, assessment, health);
+    if (earlier_references) {
+      settle_ranges(earlier_references->ranges, health);
+    } else {
+      co_await settle_referenced_ranges(*record, assessment, health);
+    }
   }
   keep_answering_nodes(*assessment.snapshot, redundancy);
   std::optional<proto::SegmentRecord> current = context_.table.find_segment(segment_id);
@@ -420,7 +436,7 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   if (may_have_lost_shards || is_awaited || (is_closed && is_complete(assessment))) {
     health.needs_reference_check = !record->is_sealed();
   }
-  co_await resolve_undecided_ranges(*record, is_closed, assessment, health);
+  co_await resolve_undecided_ranges(*record, is_closed, earlier_references, assessment, health);
   health.is_suspect = verifier_.is_segment_suspect(*record) && recoverable_bytes > 0;
   const bool has_all_shards = std::ranges::all_of(assessment.missing_ranges, &RangeSet::empty);
   if (health.is_suspect) {
@@ -472,17 +488,15 @@ Task<void> SegmentMonitor::settle_referenced_ranges(const proto::SegmentRecord& 
                                                     SegmentHealth& health) {
   const Result<SegmentReferences> references =
       co_await context_.shared.references.collect_segment_references(record.layout().segment_id());
-  const RangeSet ranges = references ? references->ranges : assessment.recoverable_ranges;
-  health.settled_ranges.add(ranges);
-  health.observed_ranges.add(ranges);
+  settle_ranges(references ? references->ranges : assessment.recoverable_ranges, health);
   // A stripe can have been committed since the probe.
   assessment = SegmentAssessment(record, co_await prober_.probe_record(record));
 }
 
-Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& record,
-                                                    bool is_answer_needed,
-                                                    SegmentAssessment& assessment,
-                                                    SegmentHealth& health) {
+Task<void> SegmentMonitor::resolve_undecided_ranges(
+    const proto::SegmentRecord& record, bool is_answer_needed,
+    const std::optional<SegmentReferences>& earlier_references, SegmentAssessment& assessment,
+    SegmentHealth& health) {
   // In an open segment, most undecided ranges are writes in progress, and gone by the next check.
   const RangeSet lasting_ranges = assessment.undecided_ranges.get_intersection(
       std::exchange(health.undecided_ranges, assessment.undecided_ranges));
@@ -495,8 +509,9 @@ Task<void> SegmentMonitor::resolve_undecided_ranges(const proto::SegmentRecord& 
   }
 
   const SegmentId segment_id = record.layout().segment_id();
-  const Result<SegmentReferences> references =
-      co_await context_.shared.references.collect_segment_references(segment_id);
+  Result<SegmentReferences> references = earlier_references.value_or(SegmentReferences());
+  if (!earlier_references)
+    references = co_await context_.shared.references.collect_segment_references(segment_id);
   if (!references) {
     // Unknown counts as missing.
     RangeSet unknown_ranges =

@@ -90,7 +90,9 @@ class SegmentMonitor {
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
   Task<void> settle_referenced_ranges(const proto::SegmentRecord& record,
                                       SegmentAssessment& assessment, SegmentHealth& health);
+  // `earlier_references`, if present, were read by this check before its probe.
   Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
+                                      const std::optional<SegmentReferences>& earlier_references,
                                       SegmentAssessment& assessment, SegmentHealth& health);
   Task<void> resolve_backup_ranges(const proto::SegmentRecord& record,
                                    SegmentAssessment& assessment, SegmentHealth& health);

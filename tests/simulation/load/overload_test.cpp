@@ -185,17 +185,41 @@ TEST(SlowNodeDefenceTest, DisksThatAllStallInTurnAreNotFoundSlow) {
             4 * kClientCount);
 }
 
+double count_probe_requests(LoadedCluster& load) {
+  double request_count = 0;
+  for (int i = 0; i < load.cluster.get_node_count(); ++i) {
+    auto values = load.cluster.get_host(i).get_metrics().get_values();
+    request_count += values[R"(rpc_requests_total{method="get_durable_ranges"})"];
+  }
+  return request_count;
+}
+
 // Each client has an open segment, which its leader checks every 5 s.
 TEST(BackgroundLoadTest, BusyLeadersBatchTheProbesOfOpenSegments) {
   LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
   load.start_night(load.add_clients(kClientCount), /*writes_per_second=*/750, 8s);
   load.run_for(8s);
 
-  double probe_request_count = 0;
-  for (int i = 0; i < load.cluster.get_node_count(); ++i) {
-    auto values = load.cluster.get_host(i).get_metrics().get_values();
-    probe_request_count += values[R"(rpc_requests_total{method="get_durable_ranges"})"];
+  const double probe_request_count = count_probe_requests(load);
+  EXPECT_GE(probe_request_count, kShardCount);
+  EXPECT_LT(probe_request_count, kClientCount * kShardCount / 3);
+}
+
+// The first check of a new leader also needs the references of each segment.
+TEST(BackgroundLoadTest, NewBusyLeadersBatchTheProbesOfOpenSegments) {
+  LoadedCluster load(kSlowMetadataProcessors, get_test_seeds(1).front());
+  load.start_night(load.add_clients(kClientCount), /*writes_per_second=*/750, 6s);
+  load.run_for(2s);
+  const double initial_request_count = count_probe_requests(load);
+  for (const int index : load.cluster.get_leader_indexes()) {
+    std::ignore = load.simulator.run_task(
+        load.cluster.get_host(index),
+        load.cluster.find_node(index)->find_group_host()->hand_over_leaderships(
+            load.simulator.get_time() + 1s));
   }
+  load.run_for(3s);
+
+  const double probe_request_count = count_probe_requests(load) - initial_request_count;
   EXPECT_GE(probe_request_count, kShardCount);
   EXPECT_LT(probe_request_count, kClientCount * kShardCount / 3);
 }
