@@ -13,11 +13,11 @@ CRASH_MARKERS = ("invariant violated", "terminate called", "fatal system error",
 
 
 @contextlib.contextmanager
-def run_cluster(**options):
+def run_cluster(parent_directory=None, **options):
     """Yield a started LocalCluster. Fails if any of its processes logged a crash."""
     if options.get("mount_count", 1) > 0 and not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("FUSE is unavailable")
-    directory = Path(tempfile.mkdtemp(prefix="quorumfs-test-"))
+    directory = Path(tempfile.mkdtemp(prefix="quorumfs-test-", dir=parent_directory))
     directory.chmod(0o755)
     cluster = LocalCluster(directory / "cluster", **options)
     try:

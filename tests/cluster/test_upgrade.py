@@ -10,6 +10,8 @@ import time
 
 import pytest
 
+from conftest import run_cluster
+from disk_support import mount_tmpfs
 from library_support import quorumfs
 from local_cluster import BINARY, LocalCluster, kill_process, run_quorumfs, wait_until
 
@@ -19,10 +21,15 @@ FINALIZE = ["admin", "upgrade", "finalize", "--yes"]
 
 
 @pytest.fixture
-def cluster(start_cluster):
-    """A cluster at version 1, whose start() leaves the configuration files unchanged."""
-    old_cluster = start_cluster(node_count=14, mount_count=0, settings={"max_feature_version": 1})
-    return LocalCluster(old_cluster.directory, node_count=14, mount_count=0)
+def cluster(tmp_path):
+    """A cluster at version 1, whose start() leaves the configuration files unchanged.
+
+    It is in memory, because a stall of the host's disk would be a fault of all 14 nodes.
+    """
+    with (mount_tmpfs(tmp_path / "memory", 16 << 30) as directory,
+          run_cluster(directory, node_count=14, mount_count=0,
+                      settings={"max_feature_version": 1}) as old_cluster):
+        yield LocalCluster(old_cluster.directory, node_count=14, mount_count=0)
 
 
 def set_max_version(config_path, version):
