@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 
+#include "common/inode_numbers.h"
 #include "io/process/descriptor.h"
 #include "mount_table/mount_table.h"
 
@@ -21,7 +22,8 @@ bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode
   struct stat status{};
   struct statfs file_system{};
   return entry && fstat(entry->get_number(), &status) == 0 &&
-         status.st_ino == inode.handle.inode_id && is_same_time(status.st_atim, inode.atime_ns) &&
+         status.st_ino == make_inode_number(inode.handle) &&
+         is_same_time(status.st_atim, inode.atime_ns) &&
          (status.st_ino != kRootInodeId || is_same_time(status.st_ctim, inode.ctime_ns)) &&
          fstatfs(entry->get_number(), &file_system) == 0 && file_system.f_type == FUSE_SUPER_MAGIC;
 }

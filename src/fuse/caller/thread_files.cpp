@@ -6,6 +6,8 @@
 #include <filesystem>
 #include <sstream>
 
+#include "common/inode_numbers.h"
+
 namespace quorumfs {
 
 bool has_own_process_directory() {
@@ -55,7 +57,8 @@ uint64_t read_stat_field(pid_t thread_id, int field_number) {
 
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
-  return {.inode_id = parse_field(text, "\nino:"), .offset = parse_field(text, "pos:")};
+  return {.inode_id = parse_inode_number(parse_field(text, "\nino:")),
+          .offset = parse_field(text, "pos:")};
 }
 
 bool is_socket_descriptor(pid_t thread_id, uint32_t descriptor) {

@@ -1,5 +1,6 @@
 #include "fuse/kernel/failure_log.h"
 
+#include "common/inode_numbers.h"
 #include "common/log.h"
 #include "fuse/caller/caller_inspector.h"
 
@@ -19,7 +20,8 @@ FailureLog::FailureLog(Runtime& runtime, std::string description)
 void FailureLog::record_failure(const RequestOrigin& origin, const Error& error) {
   const TimePoint now = runtime_.get_time();
   if (message_tokens_.try_acquire_token(now)) {
-    QFS_LOG_WARNING("{}: inode={} uid={} pid={}: {}", description_, origin.inode_id, origin.uid,
+    QFS_LOG_WARNING("{}: inode={} uid={} pid={}: {}", description_,
+                    make_inode_number({origin.inode_id, origin.generation}), origin.uid,
                     read_process_id(origin.thread_id), format_error(error));
   } else if (omitted_count_++ == 0) {
     runtime_.schedule_at(report_callback_, now + 1s);

@@ -13,11 +13,12 @@ namespace quorumfs {
 
 // The file of a request, and the program for which it is made.
 struct RequestOrigin {
-  auto get_state_fields() { return std::tie(inode_id, uid, thread_id); }
+  auto get_state_fields() { return std::tie(inode_id, uid, thread_id, generation); }
 
   InodeId inode_id = 0;
   uid_t uid = 0;
   pid_t thread_id = 0;
+  uint64_t generation = 0;
 };
 
 // Logs the causes of one kind of failure, which an errno cannot carry. Failures beyond the rate

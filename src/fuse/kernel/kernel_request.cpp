@@ -187,10 +187,12 @@ Result<void> KernelRequest::reply_unreachable_mount() const {
 }
 
 RequestOrigin KernelRequest::get_origin() const {
-  const InodeId inode_id = is_snapshot_node(node_id_)
-                               ? context_.snapshot_nodes.get_node(node_id_).inode.inode_id
-                               : context_.nodes.get_inode_id(node_id_);
-  return write_origin_.value_or(RequestOrigin{inode_id, caller_.uid, caller_.pid});
+  const FileHandle handle =
+      is_snapshot_node(node_id_)
+          ? FileHandle{context_.snapshot_nodes.get_node(node_id_).inode.inode_id}
+          : context_.nodes.get_node(node_id_)->handle;
+  return write_origin_.value_or(
+      RequestOrigin{handle.inode_id, caller_.uid, caller_.pid, handle.generation});
 }
 
 bool KernelRequest::should_retry(const Error& error) {

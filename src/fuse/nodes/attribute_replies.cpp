@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/extended_attribute_names.h"
+#include "common/inode_numbers.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/nodes/link_removal.h"
 
@@ -82,7 +83,7 @@ void prepare_unconditional_reply(KernelRequest& request, MountNode& node) {
 
 struct stat to_stat(const MountContext& context, const FileAttributes& attributes) {
   struct stat status{};
-  status.st_ino = attributes.handle.inode_id;
+  status.st_ino = make_inode_number(attributes.handle);
   status.st_mode = context.nfs_gateway.get_reported_mode(attributes);
   status.st_nlink = attributes.link_count;
   status.st_uid = attributes.uid;

@@ -2,30 +2,13 @@
 
 #include <algorithm>
 
+#include "common/inode_numbers.h"
 #include "common/state_codec.h"
 
 namespace quorumfs {
-namespace {
-
-// The 3 bits above the inode id are the generation modulo 7, or 7 in a temporary id.
-constexpr int kInodeIdBitCount = 60;
-constexpr uint64_t kGenerationModulus = 7;
-constexpr InodeId kInodeIdLimit = InodeId{1} << kInodeIdBitCount;
-constexpr fuse_ino_t kFirstTemporaryId = kGenerationModulus << kInodeIdBitCount;
-
-}  // namespace
-
-fuse_ino_t make_persistent_node_id(FileHandle handle) {
-  if (handle.inode_id == 0 || handle.inode_id >= kInodeIdLimit) return 0;
-  return (handle.generation % kGenerationModulus) << kInodeIdBitCount | handle.inode_id;
-}
-
-InodeId get_persistent_inode_id(fuse_ino_t node_id) {
-  return node_id < kFirstTemporaryId ? node_id % kInodeIdLimit : 0;
-}
 
 NodeTable::NodeTable(uint64_t random_value)
-    : next_node_id_(kFirstTemporaryId + random_value % (kInodeIdLimit / 2)) {
+    : next_node_id_(kFirstTemporaryNodeId + random_value % (uint64_t{1} << 59)) {
   nodes_by_id_[FUSE_ROOT_ID] =
       std::make_shared<MountNode>(MountNode{.node_id = FUSE_ROOT_ID,
                                             .handle = {kRootInodeId, 0},

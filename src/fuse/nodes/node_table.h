@@ -129,12 +129,6 @@ struct MountNode {
   ReservationState reservation;
 };
 
-// A handle of name_to_handle_at(2) holds a node id and 32 bits of the generation. A persistent node
-// id is the same on every mount. Returns 0 if the inode's id is too large for one.
-fuse_ino_t make_persistent_node_id(FileHandle handle);
-// Returns 0 unless `node_id` is persistent.
-InodeId get_persistent_inode_id(fuse_ino_t node_id);
-
 // The nodes that the kernel holds references to.
 class NodeTable {
  public:

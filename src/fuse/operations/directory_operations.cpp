@@ -1,6 +1,7 @@
 // Requests that list a directory.
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/operations/listed_inode_numbers.h"
 
 namespace quorumfs {
 namespace {
@@ -40,7 +41,7 @@ Result<size_t> seek_to_offset(const MountContext& context, InodeId directory_id,
 
 // Loads pages until one holds the entry at `index` or is the last.
 Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
-                                OpenDirectory& directory, size_t index, Listing listing) {
+                                OpenDirectory& directory, size_t index) {
   Client& client = context.client;
   std::vector<OpenDirectory::Entry>& entries = directory.entries;
   const auto add_entry = [&](OpenDirectory::Entry entry) {
@@ -53,7 +54,8 @@ Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
     QFS_CO_ASSIGN_OR_RETURN(
         DirectoryPage page,
         co_await client.read_directory(directory_id, entries.empty() ? "" : entries.back().name,
-                                       listing == Listing::kNamesAndAttributes));
+                                       /*include_attributes=*/true));
+    const std::vector<uint64_t> inode_numbers = co_await fetch_inode_numbers(client, page.entries);
     directory.has_more = page.has_more && !page.entries.empty();
     directory.page_index = entries.size();
     directory.fetch_time = fetch_time;
@@ -61,8 +63,9 @@ Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
       add_entry({".", directory_id, S_IFDIR});
       add_entry({"..", page.parent_id, S_IFDIR});
     }
-    for (DirectoryEntry& entry : page.entries) {
-      add_entry({std::move(entry.name), entry.inode_id, entry.file_type});
+    for (size_t position = 0; position < page.entries.size(); ++position) {
+      DirectoryEntry& entry = page.entries[position];
+      add_entry({std::move(entry.name), inode_numbers[position], entry.file_type});
       if (!entry.attributes) continue;
       entries.back().attributes = std::make_unique<FileAttributes>(std::move(*entry.attributes));
     }
@@ -79,8 +82,7 @@ bool lacks_attributes(const OpenDirectory::Entry& entry) {
 Task<Result<void>> load_entry_with_attributes(MountContext& context, InodeId directory_id,
                                               OpenDirectory& directory, size_t& index) {
   for (;; ++index) {
-    QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, directory, index,
-                                                 Listing::kNamesAndAttributes));
+    QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, directory, index));
     if (index >= directory.entries.size() || !lacks_attributes(directory.entries[index]))
       co_return {};
     OpenDirectory::Entry& entry = directory.entries[index];
@@ -118,7 +120,7 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
     QFS_CO_RETURN_IF_ERROR(
         co_await load_entry_with_attributes(context, directory_id, *directory, index));
   }
-  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index, kListing));
+  QFS_CO_RETURN_IF_ERROR(co_await load_entries(context, directory_id, *directory, index));
   fuse_req_t raw_request = request.get_raw_request();
   std::string buffer(buffer_size, '\0');
   size_t used_size = 0;
@@ -126,7 +128,7 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
     OpenDirectory::Entry& entry = directory->entries[index];
     if (keeps_attributes && lacks_attributes(entry)) break;
     fuse_entry_param parameters{};
-    parameters.attr.st_ino = entry.inode_id;
+    parameters.attr.st_ino = entry.inode_number;
     parameters.attr.st_mode = entry.file_type;
     const auto add_entry = [&](size_t available_size) {
       char* destination = available_size > 0 ? buffer.data() + used_size : nullptr;

@@ -1,5 +1,6 @@
 #include "fuse/operations/handle_lookup.h"
 
+#include "common/inode_numbers.h"
 #include "fuse/nodes/attribute_replies.h"
 
 namespace quorumfs {

@@ -84,6 +84,7 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
 void attach_generation(MountContext& context, OpenFile& file, int flags, PendingWriter& writer,
                        std::shared_ptr<void> watch, bool has_space) {
   MountNode& node = *file.node;
+  file.origin.generation = node.handle.generation;
   file.is_registered_writer = writer.take_count();
   // Ganesha closes a descriptor at any time, also while a workstation is still writing the file.
   if (file.is_registered_writer && context.nfs_gateway.is_server_thread(file.origin.thread_id))

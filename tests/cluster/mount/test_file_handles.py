@@ -91,8 +91,7 @@ def test_handle_is_not_reported_as_stale_in_an_outage(start_cluster):
             pass
 
 
-@pytest.mark.parametrize("rewrite_count", [6, pytest.param(7, marks=pytest.mark.xfail(
-    reason="known issue handle-of-rewritten-file", strict=True, raises=OSError))])
+@pytest.mark.parametrize("rewrite_count", [6, 7, 14, 112])
 def test_handle_is_valid_beside_an_open_earlier_generation(
     shared_cluster, shared_directories, rewrite_count
 ):

@@ -233,16 +233,6 @@ def test_truncating_open_of_the_library_updates_the_size(shared_cluster, shared_
             assert count_readable_bytes(descriptor) == 0
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="st_ino lacks the generation")
-def test_recreated_file_has_another_inode_number(shared_cluster, shared_directories):
-    program = "import sys, quorumfs; quorumfs.FileSystem().recreate(sys.argv[1]).close()"
-    path = shared_directories[0] / "file"
-    path.touch()
-    old_status = path.stat()
-    run_python_program(shared_cluster, program, f"/{shared_directories[0].name}/file")
-    check_known_issue(not os.path.samestat(old_status, path.stat()), "st_ino is unchanged")
-
-
 def test_sendfile_sees_the_write_of_another_mount(shared_directories):
     (shared_directories[1] / "file").write_bytes(b"old")
     with open_descriptor(shared_directories[0] / "file", os.O_RDONLY) as reader, \

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "common/inode_numbers.h"
+#include "support/known_issue.h"
+
 namespace quorumfs {
 namespace {
 
@@ -30,13 +33,32 @@ TEST(NodeTableTest, NodeIsRemovedWithItsLastReferenceAndItsIdNamesNoOtherInode) 
 
 TEST(NodeTableTest, CollidingGenerationAndLargeInodeIdGetTemporaryIds) {
   NodeTable table(UINT64_MAX);
-  table.add_reference({.handle = kHandle});
-  for (const FileHandle handle :
-       {FileHandle{kHandle.inode_id, 8}, FileHandle{InodeId{1} << 60, 1}}) {
+  constexpr InodeId kLongInodeId = InodeId{1} << 44;
+  table.add_reference({.handle = {kLongInodeId, 1}});
+  for (const FileHandle handle : {FileHandle{kLongInodeId, 8}, FileHandle{InodeId{1} << 60, 1}}) {
     const fuse_ino_t node_id = table.add_reference({.handle = handle})->node_id;
     EXPECT_EQ(get_persistent_inode_id(node_id), 0);
     EXPECT_EQ(table.get_node(node_id)->handle, handle);
   }
+}
+
+TEST(NodeTableTest, GenerationsOfAnInodeHaveDistinctNumbersAndPersistentIds) {
+  NodeTable table(UINT64_MAX);
+  std::set<uint64_t> inode_numbers;
+  for (uint64_t generation = 1; generation <= 16'000; ++generation) {
+    const FileHandle handle{kHandle.inode_id, generation};
+    ASSERT_EQ(get_persistent_inode_id(table.add_reference({.handle = handle})->node_id),
+              handle.inode_id);
+    ASSERT_EQ(parse_inode_number(make_inode_number(handle)), handle.inode_id);
+    ASSERT_TRUE(inode_numbers.insert(make_inode_number(handle)).second);
+  }
+}
+
+TEST(NodeTableTest, GenerationsOfALongInodeIdHaveDistinctNumbers) {
+  constexpr InodeId kInodeId = InodeId{1} << 44;
+  ASSERT_NE(make_inode_number({kInodeId, 2}), make_inode_number({kInodeId, 3}));
+  check_known_issue(make_inode_number({kInodeId, 2}) != make_inode_number({kInodeId, 9}),
+                    "repeated-generation-ids", "generations 2 and 9 have one number");
 }
 
 }  // namespace
