@@ -37,7 +37,8 @@ TargetComparison::TargetComparison(MirrorPass& pass, Scope scope,
       copy_(source_, target_.get_destination(), pass.walk, /*preserves_metadata=*/true) {}
 
 Task<Result<void>> TargetComparison::correct_target() {
-  const DirectoryEntry root{.inode_id = get_volume_root_id(pass_.diff.snapshots.volume_id)};
+  const DirectoryEntry root{.inode_id = get_volume_root_id(pass_.diff.snapshots.volume_id),
+                            .file_type = S_IFDIR};
   QFS_CO_RETURN_IF_ERROR(co_await visit_entry(".", root, /*is_stale=*/false));
   for (const SourceEntry& directory : postponed_directories_)
     co_await record_failure(co_await correct_metadata(directory, std::nullopt));
@@ -45,7 +46,10 @@ Task<Result<void>> TargetComparison::correct_target() {
   if (scope_ == Scope::kSurplusEntries) co_return {};
   co_await record_failure(
       ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(kMirrorStagingPath)));
-  pass_.stale_inode_ids = remaining_stale_ids_;
+  std::erase_if(pass_.stale_inode_ids, [this](InodeId inode_id) {
+    return !has_failed_directory_ || corrected_stale_ids_.contains(inode_id);
+  });
+  pass_.stale_inode_ids.merge(remaining_stale_ids_);
   co_return outage_;
 }
 
@@ -61,10 +65,15 @@ Task<Result<void>> TargetComparison::visit_entry(std::string path, DirectoryEntr
                                                  bool is_stale) {
   if (!outage_) co_return {};
   const InodeId inode_id = source_entry.inode_id;
-  Entry entry{.source = {.path = std::move(path)},
-              .is_stale = is_stale || pass_.stale_inode_ids.contains(inode_id)};
+  const bool is_directory = S_ISDIR(source_entry.file_type);
+  const bool is_listed = pass_.stale_inode_ids.contains(inode_id);
+  Entry entry{.source = {.path = std::move(path)}, .is_stale = is_stale || is_listed};
   const Result<void> result = co_await correct_entry(entry, std::move(source_entry));
   if (!result && entry.is_stale) remaining_stale_ids_.insert(inode_id);
+  if (!result && is_directory) has_failed_directory_ = true;
+  // Another link of a file can be below a directory that fails.
+  if (result && is_listed && (is_directory || entry.source.attributes.link_count == 1))
+    corrected_stale_ids_.insert(inode_id);
   co_await record_failure(result);
   co_return {};
 }

@@ -65,6 +65,9 @@ class TargetComparison {
   // Directories whose modes would make the paths of `first_links_` unusable, children first.
   std::vector<SourceEntry> postponed_directories_;
   std::set<InodeId> remaining_stale_ids_;
+  std::set<InodeId> corrected_stale_ids_;
+  // The stale inodes that were not visited may be below that directory.
+  bool has_failed_directory_ = false;
   uint64_t removal_count_ = 0;
   Result<void> outage_;
 };
