@@ -1,11 +1,23 @@
 # Frozen files through the gateways
 
-Found by two models testing NFS and Samba.
+Found by three models testing NFS and Samba.
 
 ## A refused NFS write failed another user's read
 
 Ganesha kept the descriptor of the refused write, and reopened it with `O_RDWR` for the next reader. The mount now refuses Ganesha's open for writing of a frozen file, so it has no such descriptor.
 The test is `test_refused_write_does_not_fail_the_read_of_another_user`.
+
+## The old handle of a frame stayed valid
+
+A workstation keeps the handle of a name until the directory changes or a GETATTR fails. A recreation changes no directory, and the mount reported the retained generation with the links of the new one.
+So a workstation would read the old frame for 8 s, or for as long as any mount had it open. Ganesha's GETATTR of a recreated generation now gives `ESTALE`.
+It was shown with libnfs, not with the kernel's client. The test is `test_handle_of_a_frame_is_stale_once_it_is_rendered_again`.
+
+## Shared locks were refused
+
+Ganesha opens a file with `O_RDWR` for any lock, so the refusal of that mode also refused the shared locks of HDF5 and SQLite. Snapshots had always refused them.
+`fsal_find_fd` repeats the open with the workstation's mode only after `EACCES`, which Ganesha now gets. It knows that mode only for NFS 4.
+Admitting the open would also serve NFS 3, but an NFS 4 workstation could then map the file and lose its stores. The test is `test_workstation_takes_a_shared_lock`.
 
 ## Still open: overwriting
 

@@ -36,6 +36,10 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     co_return false;
   }
   if ((flags & O_ACCMODE) == O_RDONLY) co_return co_await verify_pages(node);
+  if (context_.nfs_gateway.may_be_lock_open(thread_id, flags)) {
+    co_return make_error(ErrorCode::kPermissionDenied, "inode_id={} is frozen or published",
+                         node->handle.inode_id);
+  }
   // Ganesha would reopen such a descriptor with O_RDWR for the next user who only reads.
   if ((flags & O_ACCMODE) != O_RDWR && !context_.nfs_gateway.is_server_thread(thread_id))
     co_return true;

@@ -1,5 +1,6 @@
 #include "fuse/kernel/nfs_gateway.h"
 
+#include <fcntl.h>
 #include <linux/posix_acl.h>
 
 #include <filesystem>
@@ -46,6 +47,10 @@ void NfsGateway::detect_server(const fuse_ctx& caller) {
 
 bool NfsGateway::is_server_thread(pid_t thread_id) const {
   return is_active_ && is_ganesha_thread(thread_id);
+}
+
+bool NfsGateway::may_be_lock_open(pid_t thread_id, int flags) const {
+  return (flags & O_ACCMODE) == O_RDWR && is_server_thread(thread_id);
 }
 
 uint32_t NfsGateway::get_reported_mode(const FileAttributes& attributes) const {

@@ -21,6 +21,9 @@ class NfsGateway {
   void detect_server(const fuse_ctx& caller);
   // Only for rules that are safe if the server is not recognized.
   bool is_server_thread(pid_t thread_id) const;
+  // Ganesha opens a file with O_RDWR for any lock. It repeats that open with the workstation's
+  // access mode only after EACCES.
+  bool may_be_lock_open(pid_t thread_id, int flags) const;
   // Returns the mode for the kernel. On a gateway, it grants nothing that another mount denies.
   uint32_t get_reported_mode(const FileAttributes& attributes) const;
 

@@ -110,7 +110,10 @@ void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
 
 void handle_open(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   if ((file->flags & O_ACCMODE) != O_RDONLY) {
-    fuse_reply_err(request, EROFS);
+    const NfsGateway& gateway = KernelSession::get_context(request).nfs_gateway;
+    fuse_reply_err(request, gateway.may_be_lock_open(fuse_req_ctx(request)->pid, file->flags)
+                                ? EACCES
+                                : EROFS);
     return;
   }
   file->keep_cache = 1;
