@@ -245,7 +245,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test of the host resolver hangs](bugs/host-resolver-test-hangs.md)
 - [One HTTP request grew a node's memory without a limit](bugs/http-unbounded-buffer.md)
 - [Deleting a replica on a hung disk hung the node](bugs/hung-disk-blocks-event-loop.md)
-- [A rewritten file keeps its inode number, and every seventh handle collides](bugs/identity-of-rewritten-file.md)
+- [A rewritten file kept its inode number, and every seventh handle collided](bugs/identity-of-rewritten-file.md)
 - [The test of an idle client depended on where the first leaders were elected](bugs/idle-client-test-depended-on-balancing.md)
 - [Some fatal signals did not end a call on a hard mount](bugs/ignored-fatal-signals.md)
 - [One unreadable fragment file stopped its disk's other work](bugs/inaccessible-fragment-file.md)
@@ -299,6 +299,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Metadata filled the disks of all voters at once](bugs/metadata-fills-its-disks.md)
 - [Nothing scrubbed the store of the replicas](bugs/metadata-store-not-scrubbed.md)
 - [A mirror deleted the files of a volume in its target](bugs/mirror-emptied-nested-target.md)
+- [A mirror forgot the stale files below a directory that failed](bugs/mirror-forgets-stale-files.md)
 - [A mirror succeeded although its target differed](bugs/mirror-succeeded-with-wrong-target.md)
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
 - [`mkdir -p` in a snapshot hid all snapshots](bugs/mkdir-hid-snapshots.md)

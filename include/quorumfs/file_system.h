@@ -1,6 +1,7 @@
 // The blocking client library. Every method is thread-safe and throws quorumfs::api::Error.
 // Paths are arbitrary bytes and start at the root of the file system, with or without a leading
-// slash. The library does not check permissions: the client key grants access to every file.
+// slash. The library does not check permissions: it can use every file in the volumes of its
+// credential.
 #pragma once
 
 #include <cstddef>
