@@ -1,5 +1,6 @@
 #include "admin/backup/backup_pruning.h"
 
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -8,6 +9,7 @@
 
 #include "admin/backup/backup_file.h"
 #include "cluster/backup_retention.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {
@@ -25,7 +27,7 @@ Result<std::optional<proto::BackupHeader>> read_header(const fs::path& path) {
 
 // Removes from `names` the files of `directory` that are needed.
 Result<void> exclude_needed_files(const fs::path& directory, std::set<std::string>& names,
-                                  const proto::BackupRetention& retention) {
+                                  uint64_t cluster_id, const proto::BackupRetention& retention) {
   std::map<std::string, std::string> base_names;
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != end(entry);
@@ -43,7 +45,8 @@ Result<void> exclude_needed_files(const fs::path& directory, std::set<std::strin
     QFS_ASSIGN_OR_RETURN(const auto header, std::move(readable_header));
     if (!header) continue;
     base_names[entry->path().filename()] = header->base_file_name();
-    if (is_backup_retained(retention, header->backup_id())) names.erase(entry->path().filename());
+    if (header->cluster_id() != cluster_id || is_backup_retained(retention, header->backup_id()))
+      names.erase(entry->path().filename());
   }
   if (error) return make_system_error(error.value(), "list " + directory.string());
   for (size_t previous_count = 0; previous_count != names.size();) {
@@ -58,12 +61,20 @@ Result<void> exclude_needed_files(const fs::path& directory, std::set<std::strin
 }  // namespace
 
 Result<std::vector<std::string>> prune_backups(const std::vector<std::string>& paths,
+                                               uint64_t cluster_id,
                                                const proto::BackupRetention& retention) {
   std::map<fs::path, std::set<std::string>> names_by_directory;
-  for (const fs::path path : paths)
+  // A backup locks its base until its own file names that. See BaseBackup::open().
+  std::vector<Descriptor> locked_files;
+  for (const fs::path path : std::set(paths.begin(), paths.end())) {
+    if (Result<Descriptor> file = Descriptor::open_path(path, O_RDONLY | O_NONBLOCK | O_NOFOLLOW)) {
+      if (flock(file->get_number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) continue;
+      locked_files.push_back(std::move(*file));
+    }
     names_by_directory[path.parent_path() / "."].insert(path.filename());
+  }
   for (auto& [directory, names] : names_by_directory)
-    QFS_RETURN_IF_ERROR(exclude_needed_files(directory, names, retention));
+    QFS_RETURN_IF_ERROR(exclude_needed_files(directory, names, cluster_id, retention));
   std::vector<std::string> kept_paths;
   for (const fs::path path : paths) {
     if (!names_by_directory[path.parent_path() / "."].contains(path.filename())) {

@@ -1,6 +1,6 @@
 #include "admin/backup/base_backup.h"
 
-#include <filesystem>
+#include <sys/file.h>
 
 #include "replication/snapshot_page.h"
 
@@ -24,7 +24,10 @@ Result<std::unique_ptr<BaseBackup>> BaseBackup::open(const std::string& path,
     return make_error(ErrorCode::kInvalidArgument, "{} and its base {} must be in one directory",
                       new_path, path);
   }
-  auto base = std::make_unique<BaseBackup>(std::move(reader), resolved_path.filename());
+  QFS_ASSIGN_OR_RETURN(Descriptor lock, Descriptor::open_path(resolved_path, O_RDONLY));
+  // Without the lock, check_exists() reports a deletion.
+  flock(lock.get_number(), LOCK_SH);
+  auto base = std::make_unique<BaseBackup>(std::move(reader), resolved_path, std::move(lock));
   while (true) {
     const uint64_t offset = base->reader_.get_offset();
     QFS_ASSIGN_OR_RETURN(const std::optional<proto::BackupPage> page, base->reader_.read_page());
@@ -36,8 +39,17 @@ Result<std::unique_ptr<BaseBackup>> BaseBackup::open(const std::string& path,
   }
 }
 
+Result<void> BaseBackup::check_exists() const {
+  std::error_code error;
+  if (std::filesystem::equivalent(path_, fmt::format("/proc/self/fd/{}", lock_.get_number()),
+                                  error))
+    return {};
+  return make_error(ErrorCode::kNotFound, "the base {} was deleted during the backup",
+                    path_.string());
+}
+
 void BaseBackup::add_reference(proto::BackupHeader& new_header) const {
-  new_header.set_base_file_name(file_name_);
+  new_header.set_base_file_name(path_.filename());
   new_header.set_base_backup_id(get_backup_identity(reader_.get_header()));
 }
 

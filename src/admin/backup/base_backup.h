@@ -1,10 +1,12 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <memory>
 
 #include "admin/backup/backup_file.h"
 #include "common/ids.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 
@@ -24,8 +26,11 @@ class BaseBackup {
   // backup, or one in another directory than `new_path`).
   static Result<std::unique_ptr<BaseBackup>> open(const std::string& path,
                                                   const std::string& new_path, uint64_t cluster_id);
-  BaseBackup(BackupReader reader, std::string file_name)
-      : reader_(std::move(reader)), file_name_(std::move(file_name)) {}
+  BaseBackup(BackupReader reader, std::filesystem::path path, Descriptor lock)
+      : reader_(std::move(reader)), path_(std::move(path)), lock_(std::move(lock)) {}
+
+  // The file can be deleted by a program that ignores its lock. Errors: kNotFound.
+  Result<void> check_exists() const;
 
   void add_reference(proto::BackupHeader& new_header) const;
   // Returns the page whose key range has `start_key`, or an empty one for an added partition.
@@ -33,7 +38,9 @@ class BaseBackup {
 
  private:
   BackupReader reader_;
-  const std::string file_name_;
+  const std::filesystem::path path_;
+  // Keeps prune_backups() from deleting the file.
+  const Descriptor lock_;
   // By partition and first key.
   std::map<PartitionId, std::map<std::string, uint64_t>> page_offsets_;
 };

@@ -90,6 +90,7 @@ class BackupCreation {
     QFS_CO_ASSIGN_OR_RETURN(const proto::DeletionConstraints constraints,
                             co_await query_partition(cluster_.group_client, kControllerGroupId,
                                                      kGetDeletionConstraints));
+    if (base_ != nullptr) QFS_CO_RETURN_IF_ERROR(base_->check_exists());
     if (is_backup_retained(constraints.backup_retention(), backup_id_)) co_return writer_.finish();
     co_return make_error(ErrorCode::kConflict, "the retention ended while the snapshots were read");
   }

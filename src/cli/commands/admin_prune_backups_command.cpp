@@ -19,10 +19,13 @@ class AdminPruneBackupsCommand final : public ClusterCommand {
                             co_await query_partition(cluster.group_client, kControllerGroupId,
                                                      kGetDeletionConstraints));
     QFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> kept_paths,
-                            prune_backups(paths_, constraints.backup_retention()));
+                            prune_backups(paths_, cluster.view.get_map()->cluster_id(),
+                                          constraints.backup_retention()));
     for (const std::string& path : kept_paths)
-      fmt::print("Kept {}, which is retained or may be the base of another backup.\n",
-                 escape_name(path));
+      fmt::print(
+          "Kept {}, which is retained, is of another cluster, or may be the base of another "
+          "backup.\n",
+          escape_name(path));
     co_return {};
   }
 
