@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 
-from administration import read_file, run_in_threads, write_file
+from administration import check_snapshots_and_mirrors, read_file, run_in_threads, write_file
 from local_cluster import wait_until
 
 FAST_RECLAMATION_SETTINGS = {"controller.epoch_interval_ms": 2000,
@@ -63,6 +63,7 @@ def test_short_retention_ends_during_a_long_one(start_cluster, tmp_path):
     assert "retention of the backup has ended" in cluster.run_command(
         "admin", "restore", tmp_path / "short", "--yes", check=False).stderr
     cluster.run_command("admin", "restore", tmp_path / "long", "--yes")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_failed_backup_retains_nothing(start_cluster, tmp_path):
@@ -104,3 +105,4 @@ def test_backup_cleans_up_after_a_killed_command(start_cluster, tmp_path, next_n
     cluster.run_command("rm", "/file")
     cluster.run_command("admin", "restore", tmp_path / next_name, "--yes")
     assert read_file(cluster, "/file") == contents
+    check_snapshots_and_mirrors(cluster)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from administration import read_file, write_file
+from administration import check_snapshots_and_mirrors, read_file, write_file
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 
@@ -119,6 +119,7 @@ def test_copy_across_a_restore_fails(cluster, tmp_path):
             process.send_signal(signal.SIGCONT)
     assert process.returncode == 1 and "copy" not in cluster.run_command("ls").stdout.split()
     assert read_file(cluster, "/scene") == contents
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_put_across_a_restore_keeps_the_old_file(cluster, tmp_path):
@@ -133,3 +134,4 @@ def test_put_across_a_restore_keeps_the_old_file(cluster, tmp_path):
         wait_until(lambda: client.stat(client.listdir("/")[0]).size > 0)
         cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     assert process.returncode == 1 and read_file(cluster, "/scene") == contents
+    check_snapshots_and_mirrors(cluster)

@@ -2,7 +2,7 @@
 
 import os
 
-from administration import read_file, write_file
+from administration import check_snapshots_and_mirrors, read_file, write_file
 from local_cluster import wait_until
 
 FILE_BYTES = 10 << 20
@@ -80,6 +80,7 @@ def test_status_names_the_backups_and_one_is_released_alone(start_cluster, tmp_p
     restore_and_check(cluster, tmp_path / "first", {"/shared": contents})
     cluster.run_command("admin", "backup", "--release", tmp_path / "first")
     wait_until(lambda: not cluster.get_report("status")["retention"]["backups"])
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_status_escapes_backup_names_and_truncates_them_between_characters(start_cluster, tmp_path):

@@ -1,6 +1,7 @@
 """A restored segment table lacks the locations that fragments have got since the backup."""
 
-from administration import assert_files_equal, find_node, run_node, write_file, write_tree
+from administration import (
+    assert_files_equal, check_snapshots_and_mirrors, find_node, run_node, write_file, write_tree)
 from local_cluster import run_quorumfs, wait_until
 
 SETTINGS = {"maintenance.reclamation_interval_ms": 1000, "maintenance.compaction": False,
@@ -25,6 +26,7 @@ def test_node_that_missed_a_restore_is_drained_only_with_its_fragments(start_clu
     with run_node(cluster.directory / "config/node.14.toml"):
         cluster.run_command("admin", "drain", 14, "--timeout", 120)
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_node_that_lacks_a_disk_after_a_restore_is_drained_only_with_it(start_cluster, tmp_path):
@@ -58,3 +60,4 @@ def test_node_that_lacks_a_disk_after_a_restore_is_drained_only_with_it(start_cl
     with run_node(cluster.directory / "config/node.14.toml"):
         cluster.run_command("admin", "drain", 14, "--timeout", 120)
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)

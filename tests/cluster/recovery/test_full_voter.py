@@ -5,6 +5,7 @@ import os
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
+from administration import check_snapshots_and_mirrors
 from disk_support import mount_tmpfs
 from library_support import quorumfs
 from local_cluster import wait_until
@@ -79,3 +80,4 @@ def test_controller_is_recovered_although_a_node_cannot_store_the_map(start_clus
         wait_until(try_recover_controller)
         wait_until(lambda: cluster.get_report("status")["controller"]["leader"])
         (disk / "filler").unlink()
+        check_snapshots_and_mirrors(cluster)

@@ -3,7 +3,9 @@
 import functools
 import shutil
 
-from administration import read_file, start_cluster_with_metadata_nodes, write_file, write_tree
+from administration import (
+    check_snapshots_and_mirrors, read_file, start_cluster_with_metadata_nodes, write_file,
+    write_tree)
 from local_cluster import wait_until
 from test_group_diagnosis import run_nodes, wait_for_problem
 from test_recovery_inconsistencies import create_directory_in_partition
@@ -50,6 +52,7 @@ def test_files_written_after_the_procedure_are_intact(start_cluster, tmp_path):
     files = write_tree(cluster, "/new", 40)
     wrong_paths = [path for path in files if read_file(cluster, path) != files[path]]
     assert not wrong_paths
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_old_name_does_not_refer_to_a_new_file(start_cluster, tmp_path):

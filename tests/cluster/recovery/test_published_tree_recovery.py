@@ -1,5 +1,6 @@
 """A published tree after a recovery that has lost one of its directories."""
 
+from administration import check_snapshots_and_mirrors
 from test_recovery_inconsistencies import (  # noqa: F401
     cluster, create_directory_in_partition, create_directory_in_partition_1,
     lose_changes_of_partition_1,
@@ -18,3 +19,4 @@ def test_published_tree_with_a_lost_directory_can_be_unpublished(cluster):  # no
     cluster.run_command("unpublish", "/tool")
     cluster.run_command("fsck")
     assert cluster.run_command("ls", "/").stdout.split() == []
+    check_snapshots_and_mirrors(cluster)

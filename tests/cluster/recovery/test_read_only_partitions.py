@@ -2,6 +2,7 @@
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from local_cluster import wait_until
 from test_group_diagnosis import run_nodes
 from test_recovery_faults import list_member_indexes
@@ -33,3 +34,4 @@ def test_recovered_partition_is_writable_once_a_fifth_node_runs(start_cluster,
         wait_until(lambda: [group["healthy_voter_count"] for group in list_groups()] == [5, 5],
                    description="5 voters in each group")
         cluster.run_command("mkdir", "/shot")
+        check_snapshots_and_mirrors(cluster)

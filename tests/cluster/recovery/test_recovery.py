@@ -104,6 +104,7 @@ def test_restore_finds_moved_fragments_when_their_nodes_return(start_cluster, tm
     cluster.start()
     wait_until(lambda: cluster.get_report("inspect", "/file")["shard_count"] == 14)
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_interrupted_restore_can_be_repeated(start_cluster, tmp_path):
@@ -221,6 +222,7 @@ def test_restore_invalidates_only_the_backups_that_it_discards(start_cluster, tm
     cluster.run_command("gc", "run")
     assert_files_equal(cluster, files["first"])
     assert restore_backup("second", check=False).returncode == 1
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_restore_is_refused_if_retention_ends_during_staging(start_cluster, tmp_path):
@@ -266,6 +268,7 @@ def test_groups_recover_from_their_surviving_replicas(start_cluster):
     files |= write_tree(cluster, "/later")
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(start_cluster):
@@ -309,6 +312,7 @@ def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(sta
         files |= write_tree(cluster, "/later")
         cluster.run_command("gc", "run")
         assert_files_equal(cluster, files)
+        check_snapshots_and_mirrors(cluster)
 
 
 def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp_path):
@@ -332,3 +336,4 @@ def test_backup_is_restored_after_every_metadata_node_is_lost(start_cluster, tmp
     replace_dead_nodes(cluster)
     cluster.kill_nodes([19, 20, 21, 22])
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)

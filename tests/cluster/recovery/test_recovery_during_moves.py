@@ -102,6 +102,7 @@ def test_backup_starts_again_after_its_replicas_have_moved(cluster, tmp_path):
     cluster.run_command("rm", "-r", "/tree")
     cluster.run_command("admin", "restore", backup_path, "--yes")
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_groups_recover_from_replicas_that_are_leaving(cluster):
@@ -119,3 +120,4 @@ def test_groups_recover_from_replicas_that_are_leaving(cluster):
     move_all_replicas(cluster, FIRST_MEMBERS[:3], [])
     cluster.kill_nodes(FIRST_MEMBERS[:3])
     assert_files_equal(cluster, files | write_tree(cluster, "/later"))
+    check_snapshots_and_mirrors(cluster)

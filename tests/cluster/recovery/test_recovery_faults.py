@@ -11,9 +11,8 @@ import sys
 import pytest
 
 from administration import (
-    assert_files_equal, find_node, read_node_config, run_node, start_cluster_with_metadata_nodes,
-    write_tree,
-)
+    assert_files_equal, check_snapshots_and_mirrors, find_node, read_node_config, run_node,
+    start_cluster_with_metadata_nodes, write_tree)
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, BUILD_DIRECTORY, wait_until
 
@@ -65,6 +64,7 @@ def test_recovery_continues_from_a_slow_member_that_is_most_complete(start_clust
         assert process.returncode == 0, errors
         assert_files_equal(cluster, files)
         assert "from node.22" in first_line and "node.18" in first_line
+        check_snapshots_and_mirrors(cluster)
 
 
 def test_recovery_refuses_to_discard_a_paused_member(start_cluster):
@@ -113,6 +113,7 @@ def test_superseded_restore_fails_and_changes_nothing(start_cluster, tmp_path):
         _, errors = first_restore.communicate(timeout=120)
     assert_files_equal(cluster, files | write_tree(cluster, "/last", directory_count=1))
     assert first_restore.returncode == 1 and "superseded" in errors
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_removed_node_stays_banned_after_controller_recovery(start_cluster):
@@ -132,6 +133,7 @@ def test_removed_node_stays_banned_after_controller_recovery(start_cluster):
         finally:
             process.kill()
     assert len(cluster.get_report("status")["nodes"]) == 14
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_restore_does_not_depend_on_a_member_with_a_hung_disk(start_cluster, tmp_path):
@@ -146,6 +148,7 @@ def test_restore_does_not_depend_on_a_member_with_a_hung_disk(start_cluster, tmp
     finally:
         cluster.kill_nodes([hung_index])
     assert_files_equal(cluster, files)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections(start_cluster):
@@ -195,6 +198,7 @@ for line_count in itertools.count():
         finally:
             writer.kill()
     assert f"[Errno {errno.ESTALE}]" in errors.splitlines()[-1]
+    check_snapshots_and_mirrors(cluster)
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True,

@@ -157,6 +157,7 @@ def test_recovery_releases_the_locks_of_interrupted_renames(cluster):
         cluster.run_command("rm", "/shot/frame")
     cluster.start()
     assert read_file(cluster, "/frame") == contents
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_read_only_recovery_fails_and_its_repetition_corrects_link_counts(cluster):
@@ -187,6 +188,8 @@ def test_read_only_recovery_fails_and_its_repetition_corrects_link_counts(cluste
                 recover_group(cluster, group)
             cluster.run_command("rm", "/shot/frame")
             assert cluster.get_report("stat", "/frame")["size"] == 5000
+    cluster.start()
+    check_snapshots_and_mirrors(cluster)
 
 
 def list_orphan_paths(cluster):
@@ -252,6 +255,7 @@ def test_cycle_of_directories_gets_a_path(cluster):
     if "inner" in cluster.run_command("ls", path).stdout.split():
         path += "/inner"
     assert read_file(cluster, f"{path}/frame") == contents
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_recovery_lowers_a_link_count_and_keeps_an_open_file_deleted(cluster):
@@ -269,6 +273,7 @@ def test_recovery_lowers_a_link_count_and_keeps_an_open_file_deleted(cluster):
         cluster.run_command("fsck")
         assert client.stat("/linked").link_count == 1
         assert cluster.run_command("ls", "/shot").stdout.split() == []
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_link_counts_are_exact_after_repairs_beside_renames_and_creations(cluster):
@@ -300,6 +305,7 @@ def test_link_counts_are_exact_after_repairs_beside_renames_and_creations(cluste
     cluster.run_command("fsck")
     assert [client.stat(f"/shot/old{index}").link_count for index in range(32)] == [2] * 32
     assert not any(name.startswith("lost+found") for name in client.listdir("/"))
+    check_snapshots_and_mirrors(cluster)
 
 
 @pytest.mark.parametrize("resolution", ["repetition", "skip", "restore"])
@@ -358,6 +364,7 @@ def test_put_that_a_recovery_interrupts_finishes_after_the_repair(cluster):
             process.kill()
     assert read_file(cluster, "/frame") == b"new contents"
     assert quorumfs.FileSystem(cluster.config_path).listdir("/") == ["frame"]
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster, tmp_path):
@@ -382,3 +389,4 @@ def test_backup_of_a_returned_file_is_refused_until_a_reclamation(start_cluster,
     assert not (tmp_path / "second").exists()
     cluster.run_command("gc", "run")
     cluster.run_command("admin", "backup", tmp_path / "second")
+    check_snapshots_and_mirrors(cluster)

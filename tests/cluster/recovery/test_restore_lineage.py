@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from administration import assert_files_equal, run_node, write_file
+from administration import assert_files_equal, check_snapshots_and_mirrors, run_node, write_file
 from local_cluster import BINARY, run_quorumfs, wait_until
 from test_recovery_faults import list_member_indexes
 
@@ -60,3 +60,4 @@ def test_restore_that_was_interrupted_under_fast_clocks_undoes_no_later_change(
         wait_until(has_target_rejoined)
         assert cluster.run_command("ls", "/").stdout.split() == ["frame"]
         assert_files_equal(cluster, files)
+        check_snapshots_and_mirrors(cluster)
