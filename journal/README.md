@@ -298,7 +298,9 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A store to a mapping undid another mount's write, although both used locks](bugs/mappings-under-locks.md)
 - [Metadata filled the disks of all voters at once](bugs/metadata-fills-its-disks.md)
 - [Nothing scrubbed the store of the replicas](bugs/metadata-store-not-scrubbed.md)
+- [The loss of the source left a mirror's directory with neither version of a file](bugs/mirror-destroys-last-copy.md)
 - [A mirror deleted the files of a volume in its target](bugs/mirror-emptied-nested-target.md)
+- [A mirror to a directory on a mount emptied a nested volume](bugs/mirror-empties-volume-on-mount.md)
 - [A mirror forgot the stale files below a directory that failed](bugs/mirror-forgets-stale-files.md)
 - [A mirror succeeded although its target differed](bugs/mirror-succeeded-with-wrong-target.md)
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
@@ -333,6 +335,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
+- [`prune-backups` deleted files that a restore needs](bugs/pruning-deletes-needed-backups.md)
 - [Published trees after a recovery, a conversion or an early entry](bugs/published-tree-after-changes.md)
 - [`put` made a private file readable by everyone](bugs/put-discarded-permissions.md)
 - [A failed `put` deleted another client's file, or left its own unreported](bugs/put-failure.md)

@@ -28,6 +28,15 @@ struct OpenFile {
     return {};
   }
 
+  Result<std::string> read_bytes(uint64_t offset, size_t length) const {
+    std::string bytes(length, '\0');
+    const ssize_t count =
+        pread(descriptor.get_number(), bytes.data(), length, static_cast<off_t>(offset));
+    QFS_RETURN_IF_ERROR(entry.check_call(count, "read"));
+    if (std::cmp_equal(count, length)) return bytes;
+    return make_error(ErrorCode::kCorruption, "a staged file of the target is too short");
+  }
+
   Result<void> clear_range(Range range) const {
     const int return_value =
         fallocate(descriptor.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
@@ -167,8 +176,9 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
   Task<Result<TargetStatus>> get_status(std::string path) override {
     return run_on_entry(path, [this](const LocalEntry& entry) -> Result<TargetStatus> {
       QFS_ASSIGN_OR_RETURN(const FileAttributes attributes, entry.get_attributes());
-      return TargetStatus{attributes, attributes.is_directory() && entry.is_mount_point(),
-                          time_resolution_ns_};
+      QFS_ASSIGN_OR_RETURN(const bool is_foreign,
+                           attributes.is_directory() ? entry.is_foreign_directory() : false);
+      return TargetStatus{attributes, is_foreign, time_resolution_ns_};
     });
   }
 
@@ -225,6 +235,25 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
 
   Task<Result<void>> update_contents(std::string path, uint64_t size, RangeSet cleared_ranges,
                                      ContentsWriter write_contents) override {
+    // The file may be the last copy, so it changes only once the source has delivered every byte.
+    const auto create_spool = [](const LocalEntry& entry) -> OpenResult {
+      QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_RDWR | O_CREAT | O_EXCL));
+      return std::make_shared<OpenFile>(entry, std::move(descriptor));
+    };
+    const std::string spool_path =
+        fmt::format("{}/{:016x}.changes", kMirrorStagingPath, Runtime::get_current().get_random());
+    QFS_CO_ASSIGN_OR_RETURN(const auto spool, co_await run_on_entry(spool_path, create_spool));
+    QFS_CO_RETURN_IF_ERROR(co_await remove_tree(spool_path));
+    std::vector<Range> chunks;
+    uint64_t spool_size = 0;
+    const auto spool_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
+      chunks.push_back({offset, offset + data.get_view().size()});
+      const uint64_t spool_offset = std::exchange(spool_size, spool_size + data.get_view().size());
+      co_return co_await pool_.run_call(
+          [&] { return spool->write_bytes(spool_offset, data.get_view()); });
+    };
+    QFS_CO_RETURN_IF_ERROR(co_await write_contents(spool_chunk));
+
     const auto open_file = [&](const LocalEntry& entry) -> OpenResult {
       // Root's writes would keep the set-id bits of the old version.
       QFS_ASSIGN_OR_RETURN(const struct stat status, entry.get_status());
@@ -235,7 +264,16 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
       return file;
     };
     QFS_CO_ASSIGN_OR_RETURN(const auto file, co_await run_on_entry(path, open_file));
-    co_return co_await write_and_sync(*file, write_contents);
+    co_return co_await pool_.run_call([&]() -> Result<void> {
+      uint64_t spool_offset = 0;
+      for (const Range chunk : chunks) {
+        QFS_ASSIGN_OR_RETURN(const std::string bytes,
+                             spool->read_bytes(spool_offset, chunk.get_length()));
+        QFS_RETURN_IF_ERROR(file->write_bytes(chunk.begin, bytes));
+        spool_offset += bytes.size();
+      }
+      return file->resize_and_sync(size);
+    });
   }
 
   Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) override {

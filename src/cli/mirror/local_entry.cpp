@@ -81,11 +81,18 @@ Result<FileAttributes> LocalEntry::get_attributes() const {
   return attributes;
 }
 
-bool LocalEntry::is_mount_point() const {
+Result<bool> LocalEntry::is_foreign_directory() const {
+  if (path_ == ".") return false;
   struct statx status{};
-  return path_ != "." &&
-         statx(get_directory(), get_name(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status) == 0 &&
-         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+  QFS_RETURN_IF_ERROR(check_call(
+      statx(get_directory(), get_name(), AT_SYMLINK_NOFOLLOW, STATX_TYPE, &status), "stat"));
+  if ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) return true;
+  char value = 0;
+  const ssize_t length = lgetxattr(get_process_path().c_str(), kVolumeRootAttributeName, &value, 1);
+  // Other file systems refuse the name in these ways, depending on the directory's mode.
+  if (length < 0 && (errno == ENOTSUP || errno == ENODATA || errno == EACCES)) return false;
+  QFS_RETURN_IF_ERROR(check_call(length, "getxattr"));
+  return value == '1';
 }
 
 Result<ExtendedAttributes> LocalEntry::read_extended_attributes(
@@ -185,8 +192,9 @@ Result<void> LocalEntry::unlink_recursively() const {
   const int return_value = unlinkat(get_directory(), get_name(), 0);
   if (return_value == 0 || errno == ENOENT) return {};
   if (errno != EISDIR) return check_call(return_value, "unlink");
-  if (is_mount_point())
-    return make_error(ErrorCode::kBusy, "{} in the target is another file system", path_);
+  QFS_ASSIGN_OR_RETURN(const bool is_foreign, is_foreign_directory());
+  if (is_foreign)
+    return make_error(ErrorCode::kBusy, "{} in the target is another file system or volume", path_);
   QFS_RETURN_IF_ERROR(add_permissions(S_IRWXU));
   QFS_ASSIGN_OR_RETURN(const std::vector<std::string> names, list_names());
   if (std::ranges::count(names, kMirrorDirectoryName) > 0)

@@ -22,8 +22,8 @@ class LocalEntry {
   Result<std::vector<std::string>> list_names() const;
   // With the target of a symlink.
   Result<FileAttributes> get_attributes() const;
-  // Whether this directory is on another file system than its parent.
-  bool is_mount_point() const;
+  // Whether this directory is on another file system or quorumfs volume than its parent.
+  Result<bool> is_foreign_directory() const;
   // Only those that a mirror copies.
   Result<ExtendedAttributes> read_extended_attributes(const FileAttributes& attributes) const;
   Result<void> set_mode(mode_t mode) const;

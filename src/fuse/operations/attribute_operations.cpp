@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include "common/extended_attribute_names.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
@@ -264,6 +265,11 @@ KernelRequest::Handler handle_getxattr(KernelRequest& request, fuse_ino_t node_i
   if (name == kCapabilityAttributeName && node->open_count > 0) {
     co_await context.attribute_refresher.wait_for_refresh(*node);
     co_return co_await reply_to_capability_query(request, buffer_size);
+  }
+  if (name == kVolumeRootAttributeName) {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await context.client.get_attributes(node->handle));
+    co_return reply_with_value(request, attributes.is_volume_root() ? "1" : "0", buffer_size);
   }
   if (const FlagAttribute* flag = find_flag_attribute(name)) {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,

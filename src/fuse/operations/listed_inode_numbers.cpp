@@ -25,6 +25,7 @@ Task<std::vector<uint64_t>> fetch_inode_numbers(Client& client,
   }
   const Deadline deadline = client.get_runtime().get_time() + kQueryTimeout;
   std::vector<Task<Result<proto::GetAttributesResponse>>> queries;
+  queries.reserve(requests.size());
   for (auto& [partition_id, request] : requests) {
     queries.push_back(client.get_metadata_session().send_query(partition_id, kGetAttributes,
                                                                std::move(request), deadline));
