@@ -22,5 +22,6 @@ Admitting the open would also serve NFS 3, but an NFS 4 workstation could then m
 ## Still open: overwriting
 
 Both gateways open the file without `O_TRUNC`, by a handle or through `/proc/self/fd`, and then call `ftruncate`. That descriptor is on the readers' kernel inode, and with `O_RDWR` it would admit discarded stores again.
+In Samba, `open_file` of `source3/smbd/open.c` always removes `O_TRUNC`, to truncate later under its share-mode lock. In Ganesha 4.3, the truncation is `vfs_setattr2` on the descriptor of a handle. Neither has a setting for it.
 An NFS client would also keep the handle of the old generation. Nothing was built. The refusal is definite, and a deletion followed by a creation works.
 The test is `test_smb_client_overwrites_a_frozen_file`.

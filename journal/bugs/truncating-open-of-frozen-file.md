@@ -38,12 +38,12 @@ The first version let a reader's lookup prefer the node at the entry, which afte
 `test_truncating_open_that_the_kernel_refuses_changes_nothing` found it.
 
 It also reserved a node for a caller without write permission. A model testing the change saw the readers' paths marked "(deleted)", and other opens stalled for 1 s.
-Now the mode must at least allow the write. Requiring certain permission would have spent the kernel's repetition for every user of a supplementary group.
+A first fix only required that the mode allow the write, which left non-members of the group and quotas. The lookup now evaluates the caller's groups and the ACL, and the space if the file has readers on this mount.
+Judging by the request's one group id would have spent the kernel's repetition for every user of a supplementary group.
 
 ## Remaining limits
 
 - The open gives `ESTALE`, with no change, if the file freezes between its lookup and its open in both attempts, and a reader on that mount holds the second generation for over 1 s.
-- A call that the kernel refuses although the mode allows it, as for a non-member of the group, or that a quota refuses, still unhashes the readers' dentry. It can delay another open by 1 s.
 - A reader's lookup between the call's lookup and its SETATTR unhashes the writer's dentry, so `/proc/PID/fd` shows "(deleted)". The descriptor works.
 
 ## Tests

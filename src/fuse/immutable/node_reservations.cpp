@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "client/volumes/write_space.h"
 #include "fuse/caller/open_calls.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "fuse/snapshots/search_permission.h"
 
 namespace quorumfs {
 namespace {
@@ -16,14 +18,21 @@ constexpr Duration kMaxWaitTime = 1s;
 // Beyond this count, the calls of the threads that have exited are removed.
 constexpr size_t kMaxCallCount = 4096;
 
-// Returns false if the mode denies the write to the thread, which has a request in progress.
-bool may_have_write_permission(MountContext& context, pid_t thread_id, const FileAttributes& file) {
+// The thread has a request in progress.
+bool has_write_permission(MountContext& context, pid_t thread_id, const FileAttributes& file) {
   return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
     const fuse_ctx& caller = link.request->get_caller();
-    // With an ACL, the group's bits are its mask.
-    const uint32_t write_bits = caller.uid == file.uid ? S_IWUSR : S_IWGRP | S_IWOTH;
-    return caller.pid == thread_id && (caller.uid == 0 || (file.mode & write_bits) != 0);
+    return caller.pid == thread_id && may_write_file(caller, file);
   });
+}
+
+// A reservation unhashes the readers' dentry. So a call that may be refused has to pass the checks
+// of the kernel and of OPEN on the readers' node first, and is then repeated.
+Task<bool> may_be_refused(MountContext& context, pid_t thread_id, const FileAttributes& file) {
+  if (!has_write_permission(context, thread_id, file)) co_return true;
+  const std::shared_ptr<MountNode> node = context.nodes.find_node(file.handle);
+  co_return node && node->open_count > 0 &&
+      !co_await check_write_space(context.client, file.handle.inode_id);
 }
 
 }  // namespace
@@ -40,9 +49,8 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
     needs_reservation =
         (co_await is_truncating_call(context_.caller_inspector, thread_id)).value_or(is_repeated);
   }
-  // A reservation unhashes the readers' dentry, so a caller that needs a capability repeats first.
   if (needs_reservation && !is_repeated)
-    needs_reservation = may_have_write_permission(context_, thread_id, file);
+    needs_reservation = !co_await may_be_refused(context_, thread_id, file);
   // The kernel detaches the mounts on an entry whose node changes.
   if (!needs_reservation || context_.mount_table_monitor.leads_to_mount_point(lookup.entry)) {
     end_call(thread_id);

@@ -45,21 +45,22 @@ std::vector<AclEntry> list_effective_entries(const FileAttributes& directory) {
   return {{ACL_GROUP_OBJ, (directory.mode & S_IRWXG) >> 3}};
 }
 
-bool may_search_directory(const Credentials& caller, const FileAttributes& directory) {
-  if (caller.uid == directory.uid) return (directory.mode & S_IXUSR) != 0;
+// `permission` is one of the ACL's bits, which equal those of the mode's class for others.
+bool has_permission(const Credentials& caller, const FileAttributes& inode, uint32_t permission) {
+  if (caller.uid == inode.uid) return (inode.mode & permission << 6) != 0;
   bool is_denied_by_group = false;
   // The entries of users precede those of groups.
-  for (const AclEntry& entry : list_effective_entries(directory)) {
+  for (const AclEntry& entry : list_effective_entries(inode)) {
     const bool is_granted =
-        (entry.permissions & ACL_EXECUTE) != 0 && (directory.mode & S_IXGRP) != 0;
+        (entry.permissions & permission) != 0 && (inode.mode & permission << 3) != 0;
     if (entry.tag == ACL_USER && entry.id == caller.uid) return is_granted;
     if (entry.tag != ACL_GROUP && entry.tag != ACL_GROUP_OBJ) continue;
     const bool is_member =
-        std::ranges::count(caller.group_ids, entry.tag == ACL_GROUP ? entry.id : directory.gid) > 0;
+        std::ranges::count(caller.group_ids, entry.tag == ACL_GROUP ? entry.id : inode.gid) > 0;
     if (is_member && is_granted) return true;
     is_denied_by_group |= !is_granted && (is_member || caller.has_unknown_groups);
   }
-  return !is_denied_by_group && (directory.mode & S_IXOTH) != 0;
+  return !is_denied_by_group && (inode.mode & permission) != 0;
 }
 
 }  // namespace
@@ -76,8 +77,12 @@ bool may_search_directories(const fuse_ctx& caller, std::span<const FileAttribut
   if (caller.uid == 0 || directories.empty()) return true;
   const Credentials credentials = read_credentials(caller);
   return std::ranges::all_of(directories, [&](const FileAttributes& directory) {
-    return may_search_directory(credentials, directory);
+    return has_permission(credentials, directory, ACL_EXECUTE);
   });
+}
+
+bool may_write_file(const fuse_ctx& caller, const FileAttributes& file) {
+  return caller.uid == 0 || has_permission(read_credentials(caller), file, ACL_WRITE);
 }
 
 }  // namespace quorumfs

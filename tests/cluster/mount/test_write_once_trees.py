@@ -146,8 +146,7 @@ def test_user_with_write_permission_renders_a_frame_again(paths):
 
 
 @requires_root
-@pytest.mark.parametrize("mode", [0o644, pytest.param(0o664, marks=pytest.mark.xfail(
-    raises=KnownIssue, strict=True, reason="known issue refused-truncation-unhashes-path"))])
+@pytest.mark.parametrize("mode", [0o644, 0o664])
 def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths, mode):
     def open_without_permission():
         with expect_errno(errno.EACCES):
@@ -162,7 +161,7 @@ def test_truncating_open_that_the_kernel_refuses_changes_nothing(paths, mode):
     assert [path.read_bytes() for path in paths] == [b"first"] * 2
     render_frame(paths[1], b"second")
     assert paths[0].read_bytes() == b"second"
-    check_known_issue(reader_path == str(paths[0]), f"reader_path={reader_path}")
+    assert reader_path == str(paths[0])
 
 
 @pytest.mark.parametrize("mode", ["wb", "w+b"])
@@ -376,7 +375,10 @@ def test_known_lack_of_space_reaches_open_or_write(start_cluster, expected_errno
             # Each partition and each mount learns of the refusal separately.
             wait_until(lambda: is_write_refused(probe, expected_errno))
             check_refusal_precedes_the_loss(path, expected_errno)
-            os.truncate(path, 0)
+            with open_descriptor(path, os.O_RDONLY) as reader:
+                check_refusal_precedes_the_loss(path, expected_errno)
+                assert os.readlink(f"/proc/self/fd/{reader}") == str(path)
+                os.truncate(path, 0)
 
 
 def test_hard_creation_with_read_access_waits_through_an_outage(start_cluster):
