@@ -83,8 +83,12 @@ Result<uint64_t> BackupWriter::finish() {
       rename_exclusively(partial_file_.path.c_str(), path_.c_str()) != 0) {
     return errno == EEXIST ? make_exists_error(path_) : make_system_error(errno, "write " + path_);
   }
+  if (const Result<void> synced = sync_parent_directory(path_); !synced) {
+    // The caller ends the retention, so the file must not look like a backup.
+    std::rename(path_.c_str(), partial_file_.path.c_str());
+    return Failure(synced.error());
+  }
   may_be_retained_ = false;
-  QFS_RETURN_IF_ERROR(sync_parent_directory(path_));
   return byte_count_;
 }
 

@@ -47,9 +47,17 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
   QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
                           co_await find_snapshot(client, volume_id, name));
   // The hold also shows that the destination is a partial copy, whose files may be replaced.
-  const std::string holder =
-      fmt::format("restore-{}-{}", entry.directory_id, entry.name).substr(0, kMaxNameLength);
-  const bool is_interrupted = std::ranges::count(record.holders(), holder) > 0;
+  // Each run has its own, so that one which finds the destination taken releases no other's.
+  const std::string run_prefix = fmt::format("{:016x}-", client.get_runtime().get_random());
+  const std::string destination_key = fmt::format("restore-{}-{}", entry.directory_id, entry.name)
+                                          .substr(0, kMaxNameLength - run_prefix.size());
+  std::vector<std::string> holders;
+  for (const std::string& other : record.holders()) {
+    if (other == destination_key ||
+        other.substr(std::min(other.size(), run_prefix.size())) == destination_key)
+      holders.push_back(other);
+  }
+  const bool is_interrupted = !holders.empty();
   const auto existing = co_await client.look_up_entry(entry.directory_id, entry.name);
   if (!(request.is_resumed && is_interrupted) && !has_error(existing, ErrorCode::kNotFound)) {
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(request.destination_path, existing));
@@ -58,7 +66,8 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
                                         : ", and is no unfinished restore of this snapshot");
   }
   request.is_resumed = request.is_resumed && is_interrupted;
-  QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holder));
+  if (!request.is_resumed) holders.push_back(run_prefix + destination_key);
+  QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holders.back()));
   const Result<void> copied =
       co_await copy_tree(client, walk, {volume_id, record.snapshot_id()}, request, entry);
   // With kAlreadyExists, the destination is another client's.
@@ -66,7 +75,12 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
     const auto partial_copy = co_await client.look_up_entry(entry.directory_id, entry.name);
     if (!has_error(partial_copy, ErrorCode::kNotFound)) co_return copied;
   }
-  const Result<void> released = co_await release_snapshot(client, volume_id, name, holder);
+  if (has_error(copied, ErrorCode::kAlreadyExists))
+    holders.erase(holders.begin(), holders.end() - 1);
+  Result<void> released;
+  for (const std::string& holder : holders) {
+    if (released) released = co_await release_snapshot(client, volume_id, name, holder);
+  }
   co_return copied ? released : copied;
 }
 
