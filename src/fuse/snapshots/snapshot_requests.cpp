@@ -25,9 +25,17 @@ ino_t get_inode_number(SnapshotInode inode) {
 }
 
 struct stat make_status(const MountContext& context, const SnapshotNode& node) {
-  struct stat status = to_stat(context, node.attributes);
+  FileAttributes attributes = node.attributes;
+  // An NFS client keeps a listing until the directory's times change.
+  if (node.is_snapshot_list() && context.nfs_gateway.is_active())
+    attributes.mtime_ns = attributes.ctime_ns = context.client.get_runtime().get_wall_time_ns();
+  struct stat status = to_stat(context, attributes);
   status.st_ino = get_inode_number(node.inode);
   return status;
+}
+
+double get_attribute_timeout(const SnapshotNode& node) {
+  return to_seconds(node.is_snapshot_list() ? kNameTimeout : kContentsTimeout);
 }
 
 // Adds a reference to the node.
@@ -35,7 +43,7 @@ fuse_entry_param make_entry(MountContext& context, fuse_ino_t parent_id, std::st
                             const SnapshotNode& node, Duration entry_timeout) {
   return {.ino = context.snapshot_nodes.add_reference(parent_id, std::move(name), node),
           .attr = make_status(context, node),
-          .attr_timeout = to_seconds(kContentsTimeout),
+          .attr_timeout = get_attribute_timeout(node),
           .entry_timeout = to_seconds(entry_timeout)};
 }
 
@@ -99,9 +107,9 @@ void handle_forget(fuse_req_t request, fuse_ino_t node_id, uint64_t count) {
 }
 
 void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info*) {
-  const struct stat status =
-      make_status(KernelSession::get_context(request), get_node(request, node_id));
-  fuse_reply_attr(request, &status, to_seconds(kContentsTimeout));
+  const SnapshotNode node = get_node(request, node_id);
+  const struct stat status = make_status(KernelSession::get_context(request), node);
+  fuse_reply_attr(request, &status, get_attribute_timeout(node));
 }
 
 void handle_readlink(fuse_req_t request, fuse_ino_t node_id) {
