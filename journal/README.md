@@ -191,6 +191,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A recursive copy into its own source never ended](bugs/copy-into-source.md)
 - [`restore-path` succeeded across a restore](bugs/copy-succeeded-across-restore.md)
 - [`mkdir` gave `ESTALE` for a moved directory](bugs/creation-at-moved-directory-estale.md)
+- [A truncating creation gave `ESTALE` beside removals of its name](bugs/creation-beside-removals.md)
 - [Datagram nonces repeated after a virtual machine was cloned](bugs/datagram-nonces-after-cloning.md)
 - [The move of a directory into a deep tree fails unrelated writes](bugs/deep-move-fails-writes.md)
 - [`rm -r` of a deep tree did not end](bugs/deep-tree-removal.md)
@@ -310,6 +311,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A live directory was listed as empty](bugs/moved-directory-marked-dead.md)
 - [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
 - [msync replaced another mount's appends with zeros](bugs/msync-zeroes-append.md)
+- [A new leader probes each open segment again, with a request per fragment](bugs/new-leader-probes-twice.md)
+- [Three statements about NFS were untrue](bugs/nfs-documented-behaviour.md)
 - [The NFS gateway admitted users whom an ACL or a snapshot's ancestors refuse](bugs/nfs-gateway-ignored-acls.md)
 - [Three faults of an NFS gateway's one process](bugs/nfs-workstations-shared-one-process.md)
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
@@ -327,6 +330,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The abort of an orphaned branch deleted a directory that was in use](bugs/orphaned-branch-deletes-used-inode.md)
 - [A short network outage lost a deleted open file](bugs/outage-loses-deleted-file.md)
 - [Overlapping restores corrupted the namespace](bugs/overlapping-restores.md)
+- [overlayfs over a write-once tree gave `ESTALE`](bugs/overlay-of-frozen-files.md)
 - [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)
 - [An io_uring write was taken for the next part of an append](bugs/overwrite-taken-for-part-of-append.md)
 - [The installation did not apply the `net.core` settings](bugs/package-socket-buffers.md)
@@ -472,12 +476,14 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A replica copy restarts, and one query could stall a partition](bugs/unbounded-replica-work.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
+- [A second restore released the first one's hold, and a failed sync left a false backup](bugs/unfinished-restores-and-backups.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
 - [A creation gave `EIO` and was applied; a `chmod` succeeded and was not](bugs/untrue-create-and-chmod-results.md)
 - [Updates of dirty mappings delayed other files](bugs/updates-write-single-pages.md)
+- [The upgrade test failed when the host's disk stalled](bugs/upgrade-test-on-stalled-disk.md)
 - [Backups of 0.4.0 were checked by wall clocks, and gave false loss reports](bugs/version-1-backups.md)
 - [`backfill wait` succeeded for a file without any shard](bugs/wait-misses-lost-range.md)
 - [`backfill wait` ignored the data of backups](bugs/wait-skips-backup-data.md)

@@ -54,6 +54,10 @@ Task<std::optional<bool>> is_truncating_call(CallerInspector& inspector, pid_t t
   co_return (flags & O_TRUNC) != 0 && opens_existing_file;
 }
 
+Task<bool> is_overlay_lookup(CallerInspector& inspector, pid_t thread_id) {
+  co_return (co_await inspector.read_kernel_stack(thread_id)).find(" ovl_") != std::string::npos;
+}
+
 Task<bool> is_lookup_of_exclusive_creation(CallerInspector& inspector, pid_t thread_id) {
   constexpr uint64_t kRequiredFlags = O_CREAT | O_EXCL;
   const std::optional<uint64_t> flags = co_await read_open_flags(inspector, thread_id);

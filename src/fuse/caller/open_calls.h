@@ -15,5 +15,7 @@ Task<std::optional<bool>> is_truncating_call(CallerInspector& inspector, pid_t t
 // Returns whether the thread's lookup is certainly that of the last component of an open with
 // O_CREAT and O_EXCL, for which the kernel has no dentry.
 Task<bool> is_lookup_of_exclusive_creation(CallerInspector& inspector, pid_t thread_id);
+// Returns whether the thread's lookup is for a lower layer of overlayfs, which no call changes.
+Task<bool> is_overlay_lookup(CallerInspector& inspector, pid_t thread_id);
 
 }  // namespace quorumfs

@@ -51,6 +51,8 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
   }
   if (needs_reservation && !is_repeated)
     needs_reservation = !co_await may_be_refused(context_, thread_id, file);
+  if (needs_reservation)
+    needs_reservation = !co_await is_overlay_lookup(context_.caller_inspector, thread_id);
   // The kernel detaches the mounts on an entry whose node changes.
   if (!needs_reservation || context_.mount_table_monitor.leads_to_mount_point(lookup.entry)) {
     end_call(thread_id);

@@ -56,18 +56,20 @@ Task<Result<FileAttributes>> truncate_reserved_node(MountContext& context, pid_t
   FileAttributes file = node.kernel_attributes.get_latest();
   TimePoint request_time;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    if (file.is_frozen || file.handle != node.handle || node.mapping.has_private_pages) {
-      if (!co_await prepare_generation_change(context, node)) break;
-      if (!file.is_frozen && !advance_node(file, request_time)) break;
+    const bool has_node =
+        (!file.is_frozen && file.handle == node.handle && !node.mapping.has_private_pages) ||
+        (co_await prepare_generation_change(context, node) &&
+         (file.is_frozen || advance_node(file, request_time)));
+    if (has_node) {
+      request_time = context.get_time();
+      const Result<FileAttributes> emptied =
+          co_await empty_generation(context.client, file, writer, truncate);
+      if (emptied && !advance_node(*emptied, request_time)) {
+        co_return make_error(ErrorCode::kOutcomeUnknown,
+                             "inode_id={} was opened during its recreation", file.handle.inode_id);
+      }
+      if (!is_outdated(emptied)) co_return emptied;
     }
-    request_time = context.get_time();
-    const Result<FileAttributes> emptied =
-        co_await empty_generation(context.client, file, writer, truncate);
-    if (emptied && !advance_node(*emptied, request_time)) {
-      co_return make_error(ErrorCode::kOutcomeUnknown,
-                           "inode_id={} was opened during its recreation", file.handle.inode_id);
-    }
-    if (!is_outdated(emptied)) co_return emptied;
 
     request_time = context.get_time();
     const Result<FileAttributes> current =
@@ -79,6 +81,7 @@ Task<Result<FileAttributes>> truncate_reserved_node(MountContext& context, pid_t
       co_return make_error(ErrorCode::kNotPermitted, "inode_id={} is published",
                            file.handle.inode_id);
     }
+    if (!has_node) break;
     file = *current;
   }
   co_return reservations.refuse_call(thread_id, node);

@@ -115,7 +115,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   MountContext& context = request.get_context();
   TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
-  // If the lookup of a repeated open fails, no truncation follows.
+  // If the lookup of a repeated open fails, no truncation follows, unless the open has O_CREAT.
   decltype(context.stale_opens)::node_type stale_open;
   if (const auto found = context.stale_opens.find(request.get_caller().pid);
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
@@ -136,6 +136,12 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
                                               context.get_time());
     if (name == kSnapshotDirectoryName)
       co_return co_await reply_with_snapshot_directory(request, parent);
+    if (stale_open &&
+        ((co_await read_open_flags(context.caller_inspector, request.get_caller().pid))
+             .value_or(0) &
+         O_CREAT) != 0) {
+      context.stale_opens.insert(std::exchange(stale_open, {}));
+    }
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
   if (!found.attributes) {

@@ -92,9 +92,9 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
   file.watch = std::move(watch);
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
   // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.
-  const bool keeps_deleted_file =
-      is_readable(flags) && !context.nfs_gateway.is_server_thread(file.origin.thread_id);
-  if (keeps_deleted_file || attributes.allows_unlinked_writes || attributes.link_count == 0) {
+  const bool keeps_deleted_file = (is_readable(flags) || attributes.allows_unlinked_writes) &&
+                                  !context.nfs_gateway.is_server_thread(file.origin.thread_id);
+  if (keeps_deleted_file || attributes.link_count == 0) {
     file.claim = context.client.claim_file(node.handle);
   }
   if (is_writable(flags) && has_space && may_buffer_writes(context, file) &&
@@ -335,6 +335,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(CreatedFile created,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags, writer));
+  context.stale_opens.erase(request.get_caller().pid);
   FileAttributes& attributes = created.attributes;
   co_await register_after_change(attributes, file.flags, writer);
   std::shared_ptr<void> watch;
