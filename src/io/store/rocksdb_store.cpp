@@ -20,6 +20,7 @@
 #include "io/store/rocksdb_cached_reads.h"
 #include "io/store/rocksdb_environment.h"
 #include "io/store/rocksdb_verification.h"
+#include "io/store/sanitized_read.h"
 
 namespace quorumfs {
 namespace {
@@ -118,6 +119,7 @@ class RocksDbReader final : public KeyValueSnapshot {
   ~RocksDbReader() override { database_.ReleaseSnapshot(snapshot_); }
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
+    const SanitizedRead key_read(key);
     rocksdb::ReadOptions options;
     options.snapshot = snapshot_;
     std::string value;
@@ -137,6 +139,7 @@ class RocksDbReader final : public KeyValueSnapshot {
   Result<void> scan_interruptibly(std::string_view begin, std::string_view end,
                                   const Visitor& visitor,
                                   const GapHandler& gap_handler) const override {
+    const SanitizedRead end_read(end);
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options = make_scan_options(upper_bound);
     if (gap_handler) options.max_skippable_internal_keys = kMaxSkippedKeyCount;
@@ -168,6 +171,8 @@ class RocksDbReader final : public KeyValueSnapshot {
 
   Result<void> scan_descending(std::string_view begin, std::string_view end,
                                const Visitor& visitor) const override {
+    const SanitizedRead begin_read(begin);
+    const SanitizedRead end_read(end);
     const rocksdb::Slice lower_bound(begin);
     const rocksdb::Slice upper_bound(end);
     rocksdb::ReadOptions options = make_scan_options(upper_bound);
@@ -306,6 +311,8 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   static rocksdb::Status add_update(rocksdb::WriteBatch& batch, const KeyValueUpdate& update) {
+    const SanitizedRead key_read(update.key);
+    const SanitizedRead value_read(update.value);
     if (update.kind == KeyValueUpdate::Kind::kPut) return batch.Put(update.key, update.value);
     if (update.kind == KeyValueUpdate::Kind::kErase) return batch.Delete(update.key);
     return batch.DeleteRange(update.key, update.value);

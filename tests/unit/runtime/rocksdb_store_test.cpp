@@ -44,6 +44,37 @@ void create_database(const std::string& directory, uint64_t key_count) {
   ASSERT_TRUE(database->IngestExternalFile({path}, {}).ok());
 }
 
+#if __has_feature(thread_sanitizer)
+// A relaxed atomic fixes the order of the two calls, but does not synchronize them.
+void run_without_synchronization(std::function<void()> first, std::function<void()> second) {
+  std::atomic<bool> has_first_ended = false;
+  std::jthread thread([&] {
+    while (!has_first_ended.load(std::memory_order_relaxed)) std::this_thread::yield();
+    second();
+  });
+  first();
+  has_first_ended.store(true, std::memory_order_relaxed);
+}
+
+void change_key_beside_read(bool is_change_first) {
+  const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
+  const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
+  const auto store = get_value(open_rocksdb_store(directory));
+  std::string key(4096, 'x');
+  std::function<void()> first = [&] { get_value(store->get(key)); };
+  std::function<void()> second = [&] { std::ranges::fill(key, 'y'); };
+  if (is_change_first) std::swap(first, second);
+  run_without_synchronization(first, second);
+}
+
+TEST(RocksDbStoreTest, ThreadSanitizerReportsARaceOnAKey) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  for (const bool is_change_first : {false, true}) {
+    EXPECT_DEATH((change_key_beside_read(is_change_first), std::_Exit(1)), "data race");
+  }
+}
+#endif
+
 TEST(RocksDbStoreTest, VerificationFindsDamageBelowACachedBlock) {
   const std::string directory = fmt::format("rocksdb-store-test-{}", getpid());
   const absl::Cleanup remove_directory = [&] { std::filesystem::remove_all(directory); };
