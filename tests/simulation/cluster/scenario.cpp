@@ -70,6 +70,7 @@ void Scenario::wait_until_backfilled() {
 }
 
 void Scenario::verify_final_state() {
+  if (features) features->stop_clients();
   workload.stop_clients();
   EXPECT_GT(workload.get_statistics().acknowledged_write_count, 0);
   verify_after_four_losses();
@@ -78,13 +79,18 @@ void Scenario::verify_final_state() {
   verify_that_no_fragment_leaks();
 }
 
+void Scenario::verify_files() {
+  workload.verify_files();
+  if (features) features->verify_files();
+}
+
 // Without the writers, backfill must make every acknowledged write survive any four losses.
 void Scenario::verify_after_four_losses() {
   wait_until_backfilled();
-  workload.verify_files();
+  verify_files();
   EXPECT_EQ(cluster.sum_metric("raft_conflicting_replicas"), 0);
   for (const int index : faults.draw_nodes(4)) cluster.crash_node(index);
-  workload.verify_files();
+  verify_files();
   faults.heal_cluster();
 }
 
@@ -99,7 +105,8 @@ void Scenario::verify_after_reclamation() {
   for (const auto& [identity, problem] : report.problems) {
     ADD_FAILURE() << problem.kind << ": " << problem.description;
   }
-  workload.verify_files();
+  if (features) features->verify_usage(report.volume_usage);
+  verify_files();
 }
 
 void Scenario::verify_equal_replicas() {
@@ -122,6 +129,7 @@ void Scenario::verify_equal_replicas() {
 
 void Scenario::verify_that_no_fragment_leaks() {
   workload.delete_files();
+  if (features) features->delete_volumes();
   const auto count_fragments = [&] { return cluster.sum_metric("storage_fragments"); };
   const Deadline deadline = simulator.get_time() + kReclamationTimeout;
   while (count_fragments() > 0 && simulator.get_time() < deadline) simulator.run_for(1s);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "simulation/cluster/fault_injector.h"
+#include "simulation/cluster/feature_workload.h"
 #include "simulation/cluster/workload.h"
 
 namespace quorumfs {
@@ -23,11 +24,14 @@ struct Scenario {
   SimulatedCluster cluster;
   Workload workload;
   FaultInjector faults{simulator, cluster, workload};
+  // If a test starts it, the final checks cover its files too.
+  std::optional<FeatureWorkload> features;
 
  private:
   // Runs `operation(rpc_client, group_client, cluster_view)` on a new client.
   template <typename Operation>
   auto run_operation(Operation operation);
+  void verify_files();
   void verify_after_four_losses();
   void verify_after_reclamation();
   void verify_equal_replicas();
