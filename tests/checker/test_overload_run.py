@@ -14,7 +14,9 @@ from local_cluster import BUILD_DIRECTORY
 # The load of the host decides whether these hold. All other rules hold at any speed.
 TIMING_RULES = {"availability", "deadline", "definite_result", "starvation"}
 # Any other violation of `cluster` is a late or refused command, or a host that was not overloaded.
-CRASH_OR_WRONG_DATA = r"reports a crash|node\.\d+ exited|'verify'.*(corruption|not_found)"
+CRASH_OR_WRONG_DATA = (
+    r"reports a crash|node\.\d+ (exited|differs)|fsck found|'verify'.*(corruption|not_found)"
+)
 
 
 @pytest.mark.skipif(not has_enough_cores(), reason="the overload scenarios need 16 cores")

@@ -1,9 +1,13 @@
 """Each rule of the checker rejects a hand-made bad history and accepts its valid counterpart."""
 
 import math
+import os
+import threading
+from pathlib import Path
 
 import pytest
 
+from history_checker import recorder
 from history_checker.cells import CORRUPT_TOKEN
 from history_checker.history import Fault, History, LoadInterval, Operation, Result, Stall
 from history_checker.promises import check_history
@@ -34,7 +38,7 @@ def get_violated_rules(operations, faults=(), stalls=()):
     return {violation.rule for violation in report.violations}
 
 
-PARTITION = Fault("partition", 0, 100, nodes=[0])
+PARTITION = Fault("partition", 0, 100, nodes=[0], clients=[0])
 VALID_HISTORIES = {
     "concurrent_read_sees_old_or_new": [
         create_write(0, 1, [1]), create_write(2, 3.9, [2]),
@@ -140,6 +144,7 @@ def test_violation_names_its_rule(rule, operations):
     ([], [Stall(0, 1, 1.6, 0.6)], set()),
     ([], [Stall(0, 1, 1.6, 0.4)], {"deadline"}),
     ([], [Stall(1, 1, 1.6, 0.6)], {"deadline"}),
+    ([], [Stall(0, 1, 1.4, 0.4), Stall(0, 1.1, 1.4, 0.3)], {"deadline"}),
     ([], [Stall(0, 2.4, 9, 6.6)], {"deadline"}),
     ([Fault("client_pause", 1, 2, clients=[0])], [], set()),
     ([Fault("client_pause", 1, 2, clients=[1])], [], {"deadline"}),
@@ -164,6 +169,52 @@ def test_allowed_errors_depend_on_the_failed_node_count(result, node_count, expe
 def test_failed_write_is_excused_by_a_long_host_stall(stall_seconds, expected_rules):
     stalls = [Stall(None, 1, 2, stall_seconds)]
     assert get_violated_rules([create_write(1, 2, [1], "refused")], [], stalls) == expected_rules
+
+
+@pytest.mark.parametrize("result, expected_rules", [
+    ("refused", set()), ("outcome_unknown", {"definite_result"}),
+])
+def test_earlier_stall_excuses_only_a_refusal(result, expected_rules):
+    stalls = [Stall(None, 0, 1, 1)]
+    assert get_violated_rules([create_write(1, 2, [1], result)], [], stalls) == expected_rules
+
+
+@pytest.mark.parametrize("result, fault, expected_excuse", [
+    ("refused", Fault("partition", 0, 9, [0]), "during a network partition"),
+    ("refused", Fault("kill", 0, 9, [0, 1, 2]), "with 3 failed or cut-off nodes"),
+    ("refused", Fault("overload", 0, 4), "during an overload"),
+    ("outcome_unknown", Fault("partition", 0, 9, [0, 1, 2, 3], clients=[1]), None),
+    ("outcome_unknown", Fault("one_way_partition", 0, 9, [0]), None),
+    ("outcome_unknown", PARTITION, "during a fault of its client"),
+    ("outcome_unknown", Fault("partition", 0, 9, [*range(5)]),
+     "with over 4 failed or cut-off nodes"),
+    ("outcome_unknown", Fault("packet_loss", 0, 9, [0]), "during packet loss"),
+])
+def test_failed_write_is_a_violation_or_a_counted_excuse(result, fault, expected_excuse):
+    operations = [create_operation("create", -2, -1), create_write(1, 2, [1], result)]
+    report = check_history(History(operations, [fault]))
+    excuses = {name: count for name, count in report.counts.items() if name.startswith("excused")}
+    assert excuses == ({f"excused: {result} {expected_excuse}": 1} if expected_excuse else {})
+    assert len(report.violations) == (0 if expected_excuse else 1)
+
+
+@pytest.mark.parametrize("seconds, expected_rules", [(23, []), (25, ["deadline"])])
+def test_writeback_has_a_longer_deadline(seconds, expected_rules):
+    operations = [create_operation("create", -2, -1), create_write(0, seconds, [1])]
+    report = check_history(History(operations, writeback_clients={0}))
+    assert [violation.rule for violation in report.violations] == expected_rules
+
+
+def test_exit_of_a_thread_does_not_hide_the_delay_of_others(monkeypatch):
+    def read_statistics(path):
+        if path.parent.name != "10":
+            raise ProcessLookupError
+        return "0 2000000000 0"
+
+    monkeypatch.setattr(os, "listdir", lambda path: [str(index) for index in range(1000)])
+    monkeypatch.setattr(threading, "enumerate", list)
+    monkeypatch.setattr(Path, "read_text", read_statistics)
+    assert recorder._get_run_queue_delay(1) == 2
 
 
 @pytest.mark.parametrize("stopped_count, expected_rules", [(6, set()), (7, {"quorum"})])

@@ -1,6 +1,7 @@
 """Checks a history against each promise. docs/testing.md lists the rules."""
 
 import collections
+import dataclasses
 import itertools
 import math
 from dataclasses import dataclass, field
@@ -21,14 +22,19 @@ from .quota_workload import QUOTA_KEY, find_quota_violations
 from .snapshot_workload import SNAPSHOT_KEY, find_snapshot_violations
 
 WRITE_DEADLINE_SECONDS = 2.0
+# With -o writeback, a recorded write consists of two calls that can each take 12 s.
+WRITEBACK_DEADLINE_SECONDS = 24.0
 WRITE_QUORUM = 12
 MAX_MASKED_NODE_COUNT = 2
 MAX_DEFINITE_NODE_COUNT = 4
-# A failed write is attributed to the test machine if that stalled for this long during the write
-# or in the deadline before it: half of the 1 s that a write has for its shards.
+# A failed write is attributed to the test machine if that stalled for this long during the write:
+# half of the 1 s that a write has for its shards. A refusal can also follow an earlier write's
+# timeout, so the deadline before it counts too.
 MIN_EXCUSING_STALL_SECONDS = 0.5
 # Faults that only make their nodes fail, and leave the others connected.
 NODE_FAULT_KINDS = ("kill", "pause", "slow", "wipe", "rollback", "corrupt", "power_loss")
+# Faults that cut their nodes and clients off from the others, which stay connected.
+PARTITION_FAULT_KINDS = ("partition", "one_way_partition")
 # Faults that must not affect any write.
 HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain", "mount_takeover")
 # Faults that affect the writes of their clients only.
@@ -39,6 +45,7 @@ _GENERATOR_RESULTS = {
     "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
     "unavailable": Result.REFUSED, "outcome_unknown": Result.UNKNOWN,
 }
+_RULES_BY_RESULT = {Result.REFUSED: "availability", Result.UNKNOWN: "definite_result"}
 # These keys have one rule instead of a model.
 _RULES_BY_KEY = {
     LOCK_KEY: ("mutual_exclusion", find_exclusion_violations),
@@ -69,6 +76,9 @@ class Report:
     def add_violation(self, rule: str, description: object) -> None:
         self.violations.append(Violation(rule, str(description)))
 
+    def add_excuse(self, outcome: str, reason: str, count: int = 1) -> None:
+        self.counts[f"excused: {outcome} {reason}"] += count
+
     def format_text(self, max_examples_per_rule: int = 3) -> str:
         lines = [f"{count:10} {name}" for name, count in sorted(self.counts.items())]
         lines.append(f"{self.max_write_seconds:10.3f} s for the longest write, stalls subtracted")
@@ -92,10 +102,12 @@ def check_history(history: History) -> Report:
         if operation.action in WRITE_ACTIONS:
             report.counts[f"writes: {operation.result}"] += 1
             _check_quorum(operation, history, report)
-            # Writeback repeats refused writes, and reports one failure for all later writes.
+            _check_deadline(operation, history, report)
             if operation.client not in history.writeback_clients:
-                _check_deadline(operation, history, report)
                 _check_availability(operation, history, report)
+            elif operation.result in (Result.REFUSED, Result.UNKNOWN):
+                # A descriptor reports its first failure for all later writes.
+                report.add_excuse(operation.result, "with -o writeback")
     for key, (rule, find_violations) in _RULES_BY_KEY.items():
         operations = operations_by_key.pop(key, [])
         report.counts.update(f"{operation.action}: {operation.result}" for operation in operations)
@@ -178,6 +190,8 @@ def _check_quorum(write: Operation, history: History, report: Report) -> None:
 def _check_deadline(write: Operation, history: History, report: Report) -> None:
     if write.duration == math.inf:
         return
+    is_writeback = write.client in history.writeback_clients
+    deadline_seconds = WRITEBACK_DEADLINE_SECONDS if is_writeback else WRITE_DEADLINE_SECONDS
     duration = write.duration
     if duration > min(WRITE_DEADLINE_SECONDS, report.max_write_seconds):
         pause_seconds = sum(
@@ -187,11 +201,14 @@ def _check_deadline(write: Operation, history: History, report: Report) -> None:
         )
         stall_seconds = _get_stall_seconds(history, write.client, write.start, write.end)
         duration -= max(pause_seconds, stall_seconds)
-    report.max_write_seconds = max(report.max_write_seconds, duration)
-    if duration > WRITE_DEADLINE_SECONDS:
+    if not is_writeback:
+        report.max_write_seconds = max(report.max_write_seconds, duration)
+    if duration > deadline_seconds:
         report.add_violation("deadline", f"{write} took {duration:.3f} s without stalls")
+    elif duration > WRITE_DEADLINE_SECONDS:
+        report.add_excuse("late", "with -o writeback")
     elif write.duration > WRITE_DEADLINE_SECONDS:
-        report.counts["excused: late writes of a stalled or paused client"] += 1
+        report.add_excuse("late", "in a stalled or paused client")
 
 
 def _check_availability(write: Operation, history: History, report: Report) -> None:
@@ -200,15 +217,18 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
         report.counts[f"writes with {failed_node_count} failed nodes"] += 1
     if _has_overload(faults):
         report.counts[f"writes during overload: {write.result}"] += 1
-    if not (rule := _find_violated_rule(write.result, write.client, faults)):
+    if not (rule := _RULES_BY_RESULT.get(write.result)):
         return
-    start = write.start - WRITE_DEADLINE_SECONDS
+    if excuse := _find_excuse(write.result, write.client, faults):
+        report.add_excuse(write.result, excuse)
+        return
+    start = write.start - (WRITE_DEADLINE_SECONDS if write.result == Result.REFUSED else 0)
     stall_seconds = _get_stall_seconds(history, write.client, start, write.end)
     # An overload causes the delays of the nodes' host, so they excuse nothing.
-    if not _has_overload(_get_faults(history, start, write.end)):
+    if not _has_overload(_get_faults(history, write.start - WRITE_DEADLINE_SECONDS, write.end)):
         stall_seconds = max(stall_seconds, _get_stall_seconds(history, None, start, write.end))
     if stall_seconds >= MIN_EXCUSING_STALL_SECONDS:
-        report.counts["excused: failed writes on a stalled machine"] += 1
+        report.add_excuse(write.result, "on a stalled machine")
     else:
         report.add_violation(rule, f"{write} with {stall_seconds:.3f} s of stalls during {faults}")
 
@@ -227,13 +247,19 @@ def _check_load_interval(interval: LoadInterval, history: History, report: Repor
     report.max_write_seconds = max(report.max_write_seconds, duration)
     if duration > WRITE_DEADLINE_SECONDS:
         report.add_violation("deadline", f"{interval} with {stall_seconds:.3f} s of stalls")
+    elif interval.max_write_seconds > WRITE_DEADLINE_SECONDS:
+        report.add_excuse("late", "in a stalled generator")
     faults = _get_faults(history, interval.start, end)
-    for result, count in interval.result_counts.items():
-        if rule := _find_violated_rule(_GENERATOR_RESULTS.get(result), None, faults):
-            if stall_seconds >= MIN_EXCUSING_STALL_SECONDS:
-                report.counts["excused: failed writes of a stalled generator"] += count
-            else:
-                report.add_violation(rule, f"{count} {result} in {interval} during {faults}")
+    for name, count in interval.result_counts.items():
+        result = _GENERATOR_RESULTS.get(name, Result.UNEXPECTED)
+        if not (rule := _RULES_BY_RESULT.get(result)):
+            continue
+        if excuse := _find_excuse(result, None, faults):
+            report.add_excuse(result, excuse, count)
+        elif stall_seconds >= MIN_EXCUSING_STALL_SECONDS:
+            report.add_excuse(result, "in a stalled generator", count)
+        else:
+            report.add_violation(rule, f"{count} {name} in {interval} during {faults}")
 
 
 def _check_overload_occurred(overload: Fault, history: History, report: Report) -> None:
@@ -256,8 +282,7 @@ def _check_starvation(overload: Fault, history: History, report: Report) -> None
             if write.result == Result.OK:
                 times.append(write.end)
     for client, times in times_by_client.items():
-        may_refuse = not _find_violated_rule(Result.REFUSED, client, other_faults)
-        if may_refuse:
+        if _find_excuse(Result.REFUSED, client, other_faults):
             continue
         gap_seconds = max(later - earlier for earlier, later in itertools.pairwise(sorted(times)))
         if gap_seconds > MAX_STARVATION_SECONDS:
@@ -267,17 +292,27 @@ def _check_starvation(overload: Fault, history: History, report: Report) -> None
             )
 
 
-def _find_violated_rule(
-    result: Result | None, client: int | None, faults: list[Fault]
-) -> str | None:
-    """Returns the rule that forbids `result` for a write of `client` during `faults`."""
-    failed_node_count = _count_failed_nodes(faults, client)
+def _find_excuse(result: Result, client: int | None, faults: list[Fault]) -> str | None:
+    """Returns why `faults` allow a refusal or an unknown outcome of a write by `client`."""
+    node_faults = [
+        dataclasses.replace(fault, kind="pause")
+        if fault.kind in PARTITION_FAULT_KINDS and client not in fault.clients else fault
+        for fault in faults
+    ]
+    failed_node_count = _count_failed_nodes(node_faults, client)
     if failed_node_count is None:
-        return None
+        if any(fault.kind == "packet_loss" for fault in faults):
+            return "during packet loss"
+        if any(client in fault.clients for fault in faults):
+            return "during a fault of its client"
+        return f"with over {MAX_DEFINITE_NODE_COUNT} failed or cut-off nodes"
     if result == Result.UNKNOWN:
-        return "definite_result"
-    may_refuse = _has_overload(faults) or failed_node_count > MAX_MASKED_NODE_COUNT
-    return "availability" if result == Result.REFUSED and not may_refuse else None
+        return None
+    if _has_overload(faults):
+        return "during an overload"
+    if failed_node_count > MAX_MASKED_NODE_COUNT:
+        return f"with {failed_node_count} failed or cut-off nodes"
+    return "during a network partition" if node_faults != faults else None
 
 
 def _has_overload(faults: list[Fault]) -> bool:
@@ -302,8 +337,14 @@ def _get_faults(history: History, start: float, end: float) -> list[Fault]:
 
 
 def _get_stall_seconds(history: History, client: int | None, start: float, end: float) -> float:
-    return sum(
-        min(stall.duration, min(stall.end, end) - max(stall.start, start))
-        for stall in history.stalls
+    """Time that several records cover counts once."""
+    stalls = [
+        stall for stall in history.stalls
         if stall.client == client and stall.start < end and start < stall.end
-    )
+    ]
+    total_seconds = 0.0
+    for stall in sorted(stalls, key=lambda stall: stall.start):
+        begin = max(stall.start, start)
+        start = max(begin, min(stall.end, end))
+        total_seconds += min(stall.duration, start - begin)
+    return total_seconds

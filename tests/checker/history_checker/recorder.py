@@ -109,6 +109,8 @@ def _get_run_queue_delay(pid: int) -> float:
     delays = [0]
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         for thread_id in set(os.listdir(f"/proc/{pid}/task")) - python_thread_ids:
-            statistics = Path(f"/proc/{pid}/task/{thread_id}/schedstat").read_text()
-            delays.append(int(statistics.split()[1]))
+            # If a thread's exit ended the loop, the next sample would rise by a whole total.
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                statistics = Path(f"/proc/{pid}/task/{thread_id}/schedstat").read_text()
+                delays.append(int(statistics.split()[1]))
     return max(delays) / 1e9
