@@ -1,6 +1,7 @@
 """The library never ends or hangs its application."""
 
 import re
+import signal
 import subprocess
 import uuid
 
@@ -208,7 +209,8 @@ os._exit(0)
             run_python_program(shared_cluster, program, path, margin_mib, timeout=60)
         except subprocess.CalledProcessError as error:
             # The dynamic linker exits with 127.
-            check_known_issue(0 < error.returncode < 127, f"margin_mib={margin_mib}: {error}")
+            is_known_crash = error.returncode in (-signal.SIGSEGV, -signal.SIGABRT, 127)
+            check_known_issue(not is_known_crash, f"margin_mib={margin_mib}: {error}")
             raise
 
 

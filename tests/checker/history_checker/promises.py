@@ -234,8 +234,8 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
 
 
 def _check_load_interval(interval: LoadInterval, history: History, report: Report) -> None:
-    for result, count in interval.result_counts.items():
-        report.counts[f"generated writes: {result}"] += count
+    for name, count in interval.result_counts.items():
+        report.counts[f"generated writes: {name}"] += count
     if results := interval.result_counts.keys() - _GENERATOR_RESULTS.keys():
         report.add_violation("unexpected", f"{results} in {interval}")
     end = interval.end + WRITE_DEADLINE_SECONDS

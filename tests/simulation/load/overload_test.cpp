@@ -76,6 +76,8 @@ class BottleneckTest : public testing::TestWithParam<Bottleneck> {
 
   void expect_answers_without_starvation(const LoadSummary& summary) {
     expect_definite_answers(summary);
+    // The summary covers 6 s, so each client must have an acknowledged write after the failure.
+    EXPECT_LT(summary.max_starvation, 6) << summary;
     expect_promise(summary.max_starvation <= 4, "a failover in an overload starves a client",
                    summary, {kSlowSharedProcessors});
     EXPECT_GT(summary.writes_per_second, 0.4 * GetParam().sustained_rate) << summary;
@@ -127,7 +129,9 @@ TEST_P(BottleneckTest, OnlyTheExcessIsRefusedAndOnlyAfterOneSecond) {
   const LoadSummary light_summary = load.summarize_writes(light_client, start_time);
   expect_promise(light_summary.error_count == 0, "an overload fails a light client", light_summary,
                  {kSlowDisks, kSlowLinks, kSlowSharedProcessors});
-  EXPECT_GT(light_summary.writes_per_second, 0);
+  // The other clients have more errors than successes.
+  const double success_count = 7 * light_summary.writes_per_second;
+  EXPECT_LT(light_summary.error_count, success_count / 2) << light_summary;
 }
 
 TEST_P(FailoverTest, KilledLeaderInAnOverloadStarvesNoClient) {
@@ -146,6 +150,7 @@ TEST(UnequalPartitionsTest, StepToNinetyPercentOfTheTotalCapacityFailsNoWrite) {
   const LoadSummary summary = load.run_for(8s);
   expect_definite_answers(summary);
   EXPECT_GT(summary.writes_per_second, 0.5 * kSustainedRate) << summary;
+  EXPECT_LT(summary.error_count, 0.1 * 0.9 * kSustainedRate * 6) << summary;
   check_intermittent_issue(summary.error_count == 0, "one partition exceeds its capacity", summary);
 }
 

@@ -252,8 +252,8 @@ TEST(AvailabilityTest, BusyLeaderStartsAtMost400RoundsPerSecondOnASlowNetwork) {
   const double batch_count =
       cluster.get_metric(leader_id, "raft_sent_batches_total") - old_batch_count;
   EXPECT_LT(batch_count, 8 * 400);
-  check_intermittent_issue(batch_count < 8 * 250,
-                           "a leader exceeds 250 rounds per second; batch_count", batch_count);
+  check_known_issue(batch_count < 8 * 250, "a leader exceeds 250 rounds per second; batch_count",
+                    batch_count);
   cluster.simulator.run_for(100ms);
   EXPECT_EQ(std::ranges::count_if(results, &Result<std::string>::has_value), 4000);
 }

@@ -7,7 +7,6 @@
 
 #include "client/data/data_path_options.h"
 #include "io/runtime/concurrent_loop.h"
-#include "support/known_issue.h"
 #include "support/open_loop_load.h"
 #include "support/seeds.h"
 
@@ -101,13 +100,8 @@ TEST(WriteWindowTest, GoodputOf3000ClientsStaysAtTheCapacity) {
     QueueModel model(3000, capacity);
     model.offer_load(2 * capacity, 15s);
     const WriteCounts counts = model.offer_load(2 * capacity, 10s);
-    EXPECT_GT(counts.success_count, 0.95 * capacity * 10);
-    EXPECT_LT(counts.other_error_count, 0.05 * capacity * 10);
-    check_intermittent_issue(
-        counts.success_count > 0.98 * capacity * 10 &&
-            counts.other_error_count < 0.01 * capacity * 10,
-        "writes of 3,000 clients time out in an overload",
-        fmt::format("{} successes, {} timeouts", counts.success_count, counts.other_error_count));
+    EXPECT_GT(counts.success_count, 0.98 * capacity * 10);
+    EXPECT_LT(counts.other_error_count, 0.01 * capacity * 10);
 
     model.offer_load(0.5 * capacity, 5s);
     EXPECT_EQ(model.offer_load(0.5 * capacity, 5s).get_error_count(), 0);
