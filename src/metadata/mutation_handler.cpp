@@ -138,8 +138,8 @@ Task<Result<proto::MutationResponse>> MutationHandler::execute_mutation(
     co_return Failure(std::move(alive.error()));
   }
   if (request.has_set_file_lock()) {
-    PartitionLeader* leader = partition_.find_leader();
-    if (leader != nullptr) leader->get_sessions().renew_session(request.session().client_id());
+    QFS_CO_RETURN_IF_ERROR(
+        co_await partition_.renew_locks(request.session().client_id(), deadline));
   }
 
   if (request.has_commit_write()) removal_throttle_.record_commit();

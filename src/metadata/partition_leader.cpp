@@ -23,6 +23,13 @@ constexpr Duration kIdleSessionRetention = 5min;
 static_assert(kIdleSessionRetention > kClaimTimeout);
 constexpr size_t kDeletionBatchLength = 128;
 
+std::set<uint64_t> list_lock_holder_ids(const proto::SilentHolders& holders) {
+  std::set<uint64_t> holder_ids;
+  for (const proto::SilentHolder& holder : holders.lock_holders())
+    holder_ids.insert(holder.holder_id());
+  return holder_ids;
+}
+
 }  // namespace
 
 PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_server)
@@ -36,7 +43,19 @@ PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_ser
       transaction_driver_(partition),
       sessions_(runtime_, rpc_server, *context_.session_registry, partition_id_),
       file_watch_table_(replica_, partition, sessions_, context_.options.watch_timeout),
-      read_lease_grantor_(replica_, partition, sessions_, context_.options.directory_lease) {}
+      read_lease_grantor_(replica_, partition, sessions_, context_.options.directory_lease),
+      lock_timers_(partition.get_tables().header.silent_holders().lock_holders(),
+                   std::bind_front(&ClientSessionTable::get_renewal_time, &sessions_)),
+      claim_timers_(partition.get_tables().header.silent_holders().claim_holders(),
+                    std::bind_front(&ClientSessionTable::get_claim_renewal_time, &sessions_)),
+      recorded_client_ids_(list_lock_holder_ids(partition.get_tables().header.silent_holders())) {}
+
+bool PartitionLeader::renew_locks(uint64_t client_id) {
+  sessions_.renew_session(client_id);
+  if (!recorded_client_ids_.contains(client_id)) return true;
+  silence_ended_.notify_all();
+  return false;
+}
 
 Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   TaskScope tasks(runtime_);
@@ -53,13 +72,12 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   const Duration lock_timeout = context_.options.lock_timeout;
   tasks.spawn(expire_holders(
       "file locks", [this]() -> auto& { return partition_.get_tables().file_locks.get_holders(); },
-      &ClientSessionTable::get_renewal_time, lock_renewal_times_,
-      lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
+      lock_timers_, lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
       &proto::PartitionCommand::set_release_locks_client_id));
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
-      &ClientSessionTable::get_claim_renewal_time, claim_renewal_times_, kClaimTimeout,
-      &proto::PartitionCommand::set_release_claims_holder_id));
+      claim_timers_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
+  tasks.spawn(record_silent_holders());
   tasks.spawn(sessions_.expire_sessions(
       std::bind_front(&FileWatchTable::reset_registration, &file_watch_table_),
       kIdleSessionRetention + std::max(2 * lock_timeout, context_.options.directory_lease)));
@@ -93,24 +111,19 @@ Task<void> PartitionLeader::collect_garbage() {
   }
 }
 
-// A holder that this leader has not heard from yet gets the whole timeout.
 template <typename GetHolders>
 Task<void> PartitionLeader::expire_holders(
-    std::string_view resource_name, GetHolders get_holders,
-    TimePoint (ClientSessionTable::*get_renewal_time)(uint64_t) const, RenewalTimes& renewal_times,
-    Duration timeout, void (proto::PartitionCommand::*set_release_command)(uint64_t)) {
+    std::string_view resource_name, GetHolders get_holders, HolderTimers& timers, Duration timeout,
+    void (proto::PartitionCommand::*set_release_command)(uint64_t)) {
   while (true) {
     const TimePoint sleep_start_time = runtime_.get_time();
     co_await runtime_.sleep_for(kExpiryInterval);
     const TimePoint now = runtime_.get_time();
     // This process was paused, so renewals may be waiting in its sockets.
-    if (now - sleep_start_time > 2 * kExpiryInterval) renewal_times.clear();
-    std::erase_if(renewal_times,
-                  [&](const auto& entry) { return !get_holders().contains(entry.first); });
+    if (now - sleep_start_time > 2 * kExpiryInterval) timers.restart_timers();
+    timers.advance_timers(get_holders(), now);
     const auto is_expired = [&](uint64_t holder_id) {
-      return get_holders().contains(holder_id) &&
-             now - renewal_times.try_emplace(holder_id, now).first->second > timeout &&
-             now - (sessions_.*get_renewal_time)(holder_id) > timeout;
+      return get_holders().contains(holder_id) && timers.is_expired(holder_id, timeout);
     };
     std::vector<uint64_t> expired_ids;
     for (const auto& [holder_id, holder] : get_holders()) {
@@ -127,6 +140,27 @@ Task<void> PartitionLeader::expire_holders(
       while (is_expired(holder_id)) co_await propose_cleanup(command, Priority::kForeground);
       releasing_holder_ids_.erase(holder_id);
     }
+  }
+}
+
+Task<void> PartitionLeader::record_silent_holders() {
+  bool is_record_known = true;
+  while (true) {
+    if (is_record_known) co_await silence_ended_.wait(runtime_.get_time() + kExpiryInterval);
+    const PartitionTables& tables = partition_.get_tables();
+    if (!tables.has_feature(kCorrectionsFeature)) continue;
+    proto::PartitionCommand command;
+    proto::SilentHolders& holders = *command.mutable_set_silent_holders();
+    *holders.mutable_lock_holders() = lock_timers_.list_silent_holders();
+    *holders.mutable_claim_holders() = claim_timers_.list_silent_holders();
+    std::set<uint64_t> client_ids = list_lock_holder_ids(holders);
+    if (!is_record_known ||
+        holders.SerializeAsString() != tables.header.silent_holders().SerializeAsString()) {
+      recorded_client_ids_.insert(client_ids.begin(), client_ids.end());
+      is_record_known =
+          (co_await propose_cleanup(std::move(command), Priority::kForeground)).has_value();
+    }
+    if (is_record_known) recorded_client_ids_ = std::move(client_ids);
   }
 }
 

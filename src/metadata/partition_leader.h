@@ -1,10 +1,10 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "metadata/partition_service.h"
 #include "metadata/sessions/file_watch_table.h"
+#include "metadata/sessions/holder_timers.h"
 #include "metadata/sessions/read_lease_grantor.h"
 #include "metadata/spill_policy.h"
 #include "metadata/transactions/transaction_driver.h"
@@ -33,19 +33,22 @@ class PartitionLeader {
     return releasing_holder_ids_.contains(holder_id);
   }
   // Postpones the release of the holder's claims, whose session may not name it yet.
-  void renew_claims(uint64_t holder_id) { claim_renewal_times_[holder_id] = runtime_.get_time(); }
+  void renew_claims(uint64_t holder_id) {
+    claim_timers_.renew_holder(holder_id, runtime_.get_time());
+  }
+  // Postpones the release of the client's locks. Returns false while a later leader may still
+  // continue the client's earlier silence. A call after the next commit then returns true.
+  bool renew_locks(uint64_t client_id);
 
  private:
-  using RenewalTimes = std::map<uint64_t, TimePoint>;
-
   Task<void> collect_garbage();
   // Releases each key of the map `get_holders()` that has not been renewed for `timeout`, with the
   // command that `set_release_command` selects.
   template <typename GetHolders>
   Task<void> expire_holders(std::string_view resource_name, GetHolders get_holders,
-                            TimePoint (ClientSessionTable::*get_renewal_time)(uint64_t) const,
-                            RenewalTimes& renewal_times, Duration timeout,
+                            HolderTimers& timers, Duration timeout,
                             void (proto::PartitionCommand::*set_release_command)(uint64_t));
+  Task<void> record_silent_holders();
   Task<void> delete_unclaimed_files();
   Task<void> expire_sessions();
   // Sleeps for a while after a failure.
@@ -65,8 +68,11 @@ class PartitionLeader {
   ClientSessionTable sessions_;
   FileWatchTable file_watch_table_;
   ReadLeaseGrantor read_lease_grantor_;
-  RenewalTimes lock_renewal_times_;
-  RenewalTimes claim_renewal_times_;
+  HolderTimers lock_timers_;
+  HolderTimers claim_timers_;
+  // The lock holders in the partition's SilentHolders, or in a proposal that may replace those.
+  std::set<uint64_t> recorded_client_ids_;
+  WaitQueue silence_ended_;
   std::set<uint64_t> releasing_holder_ids_;
 };
 

@@ -53,6 +53,19 @@ Task<void> PartitionService::lead_partition(RpcClient& rpc_client, RpcServer& rp
   co_await leader.run_background_work(rpc_client);
 }
 
+Task<Result<void>> PartitionService::renew_locks(uint64_t client_id, Deadline deadline) {
+  constexpr Duration kPollInterval = 5ms;
+  while (leader_ != nullptr) {
+    if (leader_->renew_locks(client_id)) co_return Result<void>{};
+    if (get_runtime().get_time() >= deadline) {
+      co_return make_error(ErrorCode::kUnavailable, "the renewal of client_id={:x} is uncommitted",
+                           client_id);
+    }
+    co_await get_runtime().sleep_for(kPollInterval);
+  }
+  co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
+}
+
 Task<void> PartitionService::recall_read_leases(const proto::PartitionCommand& command,
                                                 Deadline deadline) {
   while (leader_ != nullptr) {

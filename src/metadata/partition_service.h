@@ -49,6 +49,9 @@ class PartitionService final : public Partition {
   // Returns null unless this node leads the partition. Valid until the caller suspends.
   PartitionLeader* find_leader() const { return leader_; }
 
+  // Gives the client's locks their whole timeout, under any later leader too.
+  // Errors: kNotLeader, kUnavailable.
+  Task<Result<void>> renew_locks(uint64_t client_id, Deadline deadline);
   // Recalls the read leases that `command` would probably conflict with, and waits until it can be
   // proposed or `deadline` passes. That only saves an attempt: the state machine checks the leases.
   Task<void> recall_read_leases(const proto::PartitionCommand& command, Deadline deadline);

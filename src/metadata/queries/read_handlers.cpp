@@ -128,10 +128,8 @@ Task<Result<proto::RenewLocksResponse>> handle_renew_locks(Replica& replica,
                                                            proto::RenewLocksRequest request,
                                                            Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  PartitionLeader* leader = partition.find_leader();
-  if (leader == nullptr) co_return make_error(ErrorCode::kNotLeader, "leadership has moved");
-  leader->get_sessions().renew_session(request.client_id());
-  if (leader->is_releasing_holder(request.client_id())) {
+  QFS_CO_RETURN_IF_ERROR(co_await partition.renew_locks(request.client_id(), deadline));
+  if (partition.find_leader()->is_releasing_holder(request.client_id())) {
     co_return make_error(ErrorCode::kUnavailable, "the locks of client_id={:x} are expiring",
                          request.client_id());
   }

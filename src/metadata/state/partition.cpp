@@ -29,6 +29,7 @@ void fence_earlier_epochs(proto::PartitionHeader& header, Epoch epoch) {
   header.set_next_inode_counter(std::max(header.next_inode_counter(), uint64_t{epoch} << 24));
   header.set_next_transaction_id(std::max(header.next_transaction_id(), uint64_t{epoch} << 32));
   header.set_session_watermark(std::max(header.session_watermark(), epoch));
+  header.clear_silent_holders();
   proto::PartitionStatistics& statistics = *header.mutable_statistics();
   statistics.set_commit_watermark(std::max(statistics.commit_watermark(), epoch));
 }
@@ -148,6 +149,10 @@ std::string Partition::apply_partition_command(const Command& command) {
     case Command::kReleaseLocksClientId:
       release_client_locks(tables, command.release_locks_client_id());
       file_locks_changed_.notify_all();
+      return encode_empty_success();
+    case Command::kSetSilentHolders:
+      if (tables.has_feature(kCorrectionsFeature))
+        *tables.header.mutable_silent_holders() = command.set_silent_holders();
       return encode_empty_success();
     case Command::kCollectGarbage:
       collect_garbage(tables, kGarbageBatchLength);

@@ -3,7 +3,6 @@
 #include "metadata/sessions/file_lock_table.h"
 #include "partition_outage_fixture.h"
 #include "protocol/claim_timing.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -30,6 +29,13 @@ class ClientLockTest : public ClientFixture {
     simulator.get_host("first").set_paused(true);
     simulator.run_for(2 * lock_timeout);
     simulator.get_host("first").set_paused(false);
+  }
+
+  void restart_leaders() {
+    for (const int index : cluster.get_leader_indexes()) {
+      cluster.crash_node(index);
+      ASSERT_TRUE(is_ok(cluster.start_node(index)));
+    }
   }
 
   const Duration lock_timeout = MetadataOptions().lock_timeout;
@@ -329,16 +335,32 @@ TEST_F(ClientLockTest, LockOfADeadClientExpiresDuringFrequentChangesOfLeader) {
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
   first.reset();
   for (int restart_count = 0; restart_count < 4; ++restart_count) {
-    for (const int index : cluster.get_leader_indexes()) {
-      cluster.crash_node(index);
-      ASSERT_TRUE(is_ok(cluster.start_node(index)));
-    }
+    restart_leaders();
     simulator.run_for(lock_timeout * 7 / 10);
   }
-  const Result<void> result = set_lock(*second, LockType::kExclusive);
-  ASSERT_TRUE(result || has_error(result, ErrorCode::kWouldBlock));
-  check_known_issue(result.has_value(), "each leader starts the timeout of a lock again",
-                    "the lock is still held");
+  EXPECT_TRUE(is_ok(set_lock(*second, LockType::kExclusive)));
+}
+
+TEST_F(ClientLockTest, LockOfALiveClientSurvivesFrequentChangesOfLeader) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  for (int restart_count = 0; restart_count < 8; ++restart_count) {
+    restart_leaders();
+    simulator.run_for(lock_timeout * restart_count / 10);
+  }
+  EXPECT_TRUE(is_error(set_lock(*second, LockType::kExclusive), ErrorCode::kWouldBlock));
+}
+
+TEST_F(ClientLockTest, ConfirmedRenewalEndsTheSilenceForTheNextLeader) {
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
+  simulator.get_host("first").set_paused(true);
+  simulator.run_for(lock_timeout * 9 / 10);
+  simulator.get_host("first").set_paused(false);
+  const Deadline deadline = first->get_runtime().get_time() + 1s;
+  ASSERT_TRUE(is_ok(run(*first, first->get_lock_manager().verify_locks(0, {}, deadline))));
+  simulator.get_host("first").set_paused(true);
+  restart_leaders();
+  simulator.run_for(lock_timeout * 9 / 10);
+  EXPECT_TRUE(is_error(set_lock(*second, LockType::kExclusive), ErrorCode::kWouldBlock));
 }
 
 TEST_F(ClientLockTest, DeletedFileStaysUntilItsLastLockEnds) {
