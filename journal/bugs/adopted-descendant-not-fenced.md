@@ -8,8 +8,20 @@
 
 **Fix.** A child of a PID namespace's init counts as an orphan. Cost: the jobs of a dispatcher that is such an init are fenced by each other's older locks.
 
-**Still open** for other subreapers, because `/proc` shows neither that attribute nor a process's first parent. Fencing the whole session covered it, but failed unrelated jobs after every pause.
-A prototype that took every process younger than the lock for an orphan covered it too, but failed the three tests of unrelated jobs in `test_lost_locks.py`.
-The fork events of the kernel's process connector were not tried. They are available only in the initial user and PID namespaces (`cn_proc_mcast_ctl`, Linux 6.12.124).
+That left other subreapers, because `/proc` shows neither that attribute nor a process's first parent.
 
-**Tests.** `test_descendant_that_a_container_init_has_adopted_is_fenced`. `test_descendant_that_a_subreaper_has_adopted_is_fenced` is expected to fail.
+| Option | Result |
+|---|---|
+| Fence the whole session | Failed unrelated jobs after every pause |
+| Take every process that is younger than the lock for an orphan | Failed the three tests of unrelated jobs in `test_lost_locks.py` |
+| The fork events of the process connector | Not built. They exist only in the initial namespaces (`cn_proc_mcast_ctl`, Linux 6.12.124) |
+| An inherited `perf_event_open` | Not built. It needs a buffer per processor and holder, and containers forbid it |
+| **A value that the kernel copies at `fork`** | Chosen |
+
+**Second fix.** At an exclusive lock, the mount stores the id of the caller, and of the file's opener, in that process's soft `RLIMIT_LOCKS`. Linux has not enforced that limit since 2.4.25, and it survives `fork`, `execve` and adoption.
+A process whose value differs from its parent's was started elsewhere, and counts as an orphan. A dispatcher's own jobs have its value, so they stay unfenced.
+
+**Cost.** `ulimit -x` shows a number above 2^62 in a holder and its later children. A lock request reads one more file of `/proc`.
+A mount without `CAP_SYS_RESOURCE` can mark only the processes of its own user, and none can mark a process whose hard limit is finite.
+
+**Tests.** `test_descendant_that_a_container_init_has_adopted_is_fenced` and `test_descendant_that_a_subreaper_has_adopted_is_fenced`.

@@ -34,7 +34,7 @@ The first version fenced all descendants of any orphan, which is every job of a 
 while a lock's partition is unavailable, because the holder cannot tell that from being cut off while the lock passes to another client. Meanwhile, each change by another process of its session takes 100 ms longer.
 
 **Not covered.** Shared locks fence only their own file. So does a lock that a child holds for its parent or siblings, which looks the same as an unrelated job's. Page writes of mappings belong to no process, and buffered writes are checked when they enter the buffer.
-Another mount or a library in the same process is another client, which does not know of the lock; a model reproduced that, and no fix was tried. It would need a registry of locks that all clients of a machine share.
+Other clients of the machine [were covered later](lost-lock-on-other-clients.md).
 A change that is under way when a pause begins can pass if the machine's clock stops, or if `metadata.lock_timeout_ms` is below `client.operation_timeout_ms`.
 
 **Tests.** `tests/cluster/test_lost_locks.py` and `ClientLockTest.VerificationFindsALostLockAmongNewerOnesOfItsSession`.

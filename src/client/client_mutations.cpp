@@ -91,6 +91,9 @@ Task<Result<void>> discard_response(Task<Result<Response>> mutation) {
 
 Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
+  const Deadline deadline = get_operation_deadline();
+  if (const LockManager::ChangeCheck& check = lock_manager.get_change_check())
+    QFS_CO_RETURN_IF_ERROR(co_await check(deadline));
   const InodeId changed_id = request.set_attributes().inode_id();
   bool may_be_directory = true;
   if (changed_id != 0) cache.start_attribute_change(changed_id);
@@ -98,7 +101,7 @@ Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     if (changed_id != 0) cache.end_attribute_change(changed_id, may_be_directory);
   };
   Result<proto::MutationResponse> response =
-      co_await lock_manager.send_mutation(request, get_operation_deadline(), {});
+      co_await lock_manager.send_mutation(request, deadline, {});
   may_be_directory = !response || S_ISDIR(response->attributes().mode());
   if (response) {
     update_parent_directories(cache, request, *response);

@@ -145,30 +145,12 @@ Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
                            "an earlier verification of locks is unanswered");
     }
     const uint64_t request_index = ++grant_event_count_;
-    std::vector<Task<Result<proto::RenewLocksResponse>>> renewals;
-    for (const auto& [partition_id, locks] : required_locks) {
-      proto::RenewLocksRequest request;
-      request.set_client_id(session_.get_client_id());
-      for (const RequiredLock& lock : locks) {
-        proto::RequiredFileLock& message = *request.add_required_locks();
-        message.set_inode_id(lock.inode_id);
-        *message.mutable_owner() = to_owner_message(lock.owner_key);
-      }
-      renewals.push_back(
-          session_.send_renewal(partition_id, kRenewLocks, std::move(request), deadline));
-    }
-    Result<void> result;
-    for (const auto& response : co_await run_all(std::move(renewals))) {
-      if (!response && !has_error(result, ErrorCode::kLockLost)) result = Failure(response.error());
-    }
+    const Result<void> result =
+        co_await send_renewals(session_.get_client_id(), required_locks, deadline);
     if (result) {
       for (const auto& [partition_id, locks] : required_locks) {
         for (const RequiredLock& lock : locks) record_confirmation(lock, request_index);
       }
-    }
-    // After a pause of this process, the responses may be older than an expiry.
-    if (result && runtime_.get_time() > deadline) {
-      co_return make_error(ErrorCode::kUnavailable, "the caller's locks were confirmed too late");
     }
     // A concurrent unlock can overtake the renewal.
     if (!has_error(result, ErrorCode::kLockLost) ||
@@ -178,17 +160,69 @@ Task<Result<void>> LockManager::verify_locks(uint32_t process_session_id,
   }
 }
 
+Task<Result<void>> LockManager::renew_locks(uint64_t client_id, std::vector<ExclusiveLock> locks,
+                                            Deadline deadline) {
+  RequiredLocks required_locks;
+  for (const ExclusiveLock& lock : locks) {
+    required_locks[get_inode_partition(lock.inode_id)].push_back(
+        {lock.inode_id, {lock.owner, lock.is_flock}});
+  }
+  co_return co_await send_renewals(client_id, required_locks, deadline);
+}
+
+Task<Result<void>> LockManager::send_renewals(uint64_t client_id,
+                                              const RequiredLocks& required_locks,
+                                              Deadline deadline) {
+  std::vector<Task<Result<proto::RenewLocksResponse>>> renewals;
+  for (const auto& [partition_id, locks] : required_locks) {
+    proto::RenewLocksRequest request;
+    request.set_client_id(client_id);
+    for (const RequiredLock& lock : locks) {
+      proto::RequiredFileLock& message = *request.add_required_locks();
+      message.set_inode_id(lock.inode_id);
+      *message.mutable_owner() = to_owner_message(lock.owner_key);
+    }
+    renewals.push_back(
+        session_.send_renewal(partition_id, kRenewLocks, std::move(request), deadline));
+  }
+  Result<void> result;
+  for (const auto& response : co_await run_all(std::move(renewals))) {
+    if (!response && !has_error(result, ErrorCode::kLockLost)) result = Failure(response.error());
+  }
+  // After a pause of this process, the responses may be older than an expiry.
+  if (result && runtime_.get_time() > deadline) {
+    co_return make_error(ErrorCode::kUnavailable, "the caller's locks were confirmed too late");
+  }
+  co_return result;
+}
+
 std::map<InodeId, LockHolders> LockManager::list_holders(uint32_t process_session_id) const {
   std::map<InodeId, LockHolders> holders_by_inode;
   for (const auto& [inode_id, locks] : inodes_) {
-    for (const auto& [owner_key, grant] : locks->grants) {
-      if (!grant.is_exclusive_in_session(process_session_id)) continue;
-      LockHolders& holders = holders_by_inode[inode_id];
-      holders.process_ids.insert(grant.process_id);
-      holders.request_time = std::min(holders.request_time, grant.request_time);
+    for (const ExclusiveLock& lock : list_exclusive_locks(inode_id)) {
+      if (lock.process_session_id == process_session_id) holders_by_inode[inode_id].add_lock(lock);
     }
   }
   return holders_by_inode;
+}
+
+std::vector<ExclusiveLock> LockManager::list_exclusive_locks(InodeId inode_id) const {
+  std::vector<ExclusiveLock> locks;
+  for (const auto& [owner_key, grant] : inodes_.at(inode_id)->grants) {
+    if (grant.exclusive_ranges.empty()) continue;
+    locks.push_back({inode_id, owner_key.first, owner_key.second, grant.process_id,
+                     grant.process_session_id, grant.request_time});
+  }
+  return locks;
+}
+
+void LockManager::set_lock_observer(std::function<void(InodeId)> observer) {
+  lock_observer_ = std::move(observer);
+  for (const auto& [inode_id, locks] : inodes_) notify_observer(inode_id);
+}
+
+void LockManager::notify_observer(InodeId inode_id) const {
+  if (lock_observer_) lock_observer_(inode_id);
 }
 
 bool LockManager::is_quiescent() const {
@@ -213,9 +247,9 @@ void LockManager::record_confirmation(const RequiredLock& lock, uint64_t request
 
 // An expiry releases a client's locks in the order of their inodes. So a lock need not be listed if
 // it was held after the grant of another required one, on a lower inode of its partition.
-std::map<PartitionId, std::vector<LockManager::RequiredLock>> LockManager::list_required_locks(
+LockManager::RequiredLocks LockManager::list_required_locks(
     uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const {
-  std::map<PartitionId, std::vector<RequiredLock>> required_locks;
+  RequiredLocks required_locks;
   std::map<PartitionId, uint64_t> min_response_indexes;
   for (const auto& [inode_id, locks] : inodes_) {
     if (excluded_inode_ids.contains(inode_id)) continue;
@@ -310,6 +344,7 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
                                             request_index, ++grant_event_count_});
   RangeSet& exclusive_ranges = locks.grants.at(owner_key).exclusive_ranges;
   lock.type == LockType::kExclusive ? exclusive_ranges.add(range) : exclusive_ranges.remove(range);
+  notify_observer(inode_id);
   co_return Result<void>{};
 }
 
@@ -344,6 +379,7 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
   if (remove_range(locks.granted_ranges, lock)) {
     ++locks.released_owner_count;
     grant = locks.grants.extract(owner_key);
+    notify_observer(inode_id);
   }
   const proto::MutationRequest request =
       make_lock_request(inode_id, lock, session_.get_client_id());
@@ -362,6 +398,7 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
       found->second.exclusive_ranges.remove(Range{lock.begin, lock.end});
     }
   }
+  notify_observer(inode_id);
 }
 
 }  // namespace quorumfs

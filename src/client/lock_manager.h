@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -16,8 +17,28 @@ namespace quorumfs {
 
 class SessionSet;
 
+// No process has this session.
+inline constexpr uint32_t kNoProcessSessionId = UINT32_MAX;
+
+// The exclusive ranges of one owner on an inode. See FileLock.
+struct ExclusiveLock {
+  bool operator==(const ExclusiveLock&) const = default;
+
+  InodeId inode_id = 0;
+  uint64_t owner = 0;
+  bool is_flock = false;
+  uint32_t process_id = 0;
+  uint32_t process_session_id = 0;
+  TimePoint request_time;
+};
+
 // The exclusive locks of one process session on an inode.
 struct LockHolders {
+  void add_lock(const ExclusiveLock& lock) {
+    process_ids.insert(lock.process_id);
+    request_time = std::min(request_time, lock.request_time);
+  }
+
   // Values of FileLock::process_id.
   std::set<uint32_t> process_ids;
   // When the oldest lock was requested.
@@ -55,7 +76,19 @@ class LockManager {
   // `excluded_inode_ids` are not checked. Errors: kLockLost, kUnavailable, kOverloaded.
   Task<Result<void>> verify_locks(uint32_t process_session_id, std::set<InodeId> excluded_inode_ids,
                                   Deadline deadline);
+  // The same for all of `locks`, which belong to `client_id`.
+  Task<Result<void>> renew_locks(uint64_t client_id, std::vector<ExclusiveLock> locks,
+                                 Deadline deadline);
   std::map<InodeId, LockHolders> list_holders(uint32_t process_session_id) const;
+  std::vector<ExclusiveLock> list_exclusive_locks(InodeId inode_id) const;
+  // `observer` is called for each locked inode now, and whenever list_exclusive_locks() may have
+  // changed. An owner leaves that list before its last unlock is sent.
+  void set_lock_observer(std::function<void(InodeId)> observer);
+
+  // The client runs this check, if there is one, before each change.
+  using ChangeCheck = std::function<Task<Result<void>>(Deadline)>;
+  void set_change_check(ChangeCheck check) { change_check_ = std::move(check); }
+  const ChangeCheck& get_change_check() const { return change_check_; }
 
   // See Client::encode_state().
   bool is_quiescent() const;
@@ -120,8 +153,13 @@ class LockManager {
     Event finished;
   };
 
-  std::map<PartitionId, std::vector<RequiredLock>> list_required_locks(
-      uint32_t process_session_id, const std::set<InodeId>& excluded_inode_ids) const;
+  using RequiredLocks = std::map<PartitionId, std::vector<RequiredLock>>;
+
+  RequiredLocks list_required_locks(uint32_t process_session_id,
+                                    const std::set<InodeId>& excluded_inode_ids) const;
+  Task<Result<void>> send_renewals(uint64_t client_id, const RequiredLocks& required_locks,
+                                   Deadline deadline);
+  void notify_observer(InodeId inode_id) const;
   void record_confirmation(const RequiredLock& lock, uint64_t request_index);
   InodeLocks& begin_request(InodeId inode_id);
   void end_request(InodeId inode_id);
@@ -145,6 +183,8 @@ class LockManager {
   const ClientOptions& options_;
   std::map<InodeId, std::shared_ptr<InodeLocks>> inodes_;
   uint64_t grant_event_count_ = 0;
+  std::function<void(InodeId)> lock_observer_;
+  ChangeCheck change_check_;
   // Held by a verification of many locks, whose success shortens the lists of the others.
   Semaphore long_verification_mutex_{1};
   TaskScope scope_;

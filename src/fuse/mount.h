@@ -9,6 +9,7 @@
 
 namespace quorumfs {
 
+class LockRecorder;
 class Predecessor;
 struct MountContext;
 
@@ -36,6 +37,7 @@ class Mount {
 
   EventLoop& loop_;
   std::unique_ptr<MountContext> context_;
+  std::unique_ptr<LockRecorder> lock_recorder_;
   Event stop_requested_;
 };
 

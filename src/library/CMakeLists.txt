@@ -9,6 +9,7 @@ target_include_directories(quorumfs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SO
                            $<INSTALL_INTERFACE:include>)
 target_compile_features(quorumfs_shared INTERFACE cxx_std_17)
 target_compile_options(quorumfs_shared PRIVATE ${quorumfs_warnings})
-target_link_libraries(quorumfs_shared PRIVATE quorumfs_config)
+# It uses only the lock records of quorumfs_fuse, so --as-needed drops libfuse.
+target_link_libraries(quorumfs_shared PRIVATE quorumfs_config quorumfs_fuse)
 target_link_options(quorumfs_shared PRIVATE -Wl,--gc-sections -Wl,--as-needed
                     -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)

@@ -5,6 +5,7 @@
 
 #include "common/background_thread.h"
 #include "common/memory_headroom.h"
+#include "fuse/caller/foreign_locks.h"
 #include "library/session_registry.h"
 
 namespace quorumfs::api::detail {
@@ -66,6 +67,7 @@ Session::Session(const ClientConfig& config)
       process_id_(getpid()),
       network_(get_value_or_throw(create_configured_network(loop_, config))),
       client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
+  enable_lock_fencing(*client_);
   // The other half of the descriptors is the application's.
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);

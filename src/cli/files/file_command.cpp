@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "client/path_resolution.h"
 #include "config/client_config.h"
+#include "fuse/caller/foreign_locks.h"
 
 namespace quorumfs {
 namespace {
@@ -39,6 +40,7 @@ Task<Result<void>> run_with_new_client(EventLoop& loop, std::string config_path,
   QFS_CO_ASSIGN_OR_RETURN(const std::unique_ptr<Network> network,
                           create_configured_network(loop, config));
   Client client(loop, *network, config.seeds, config.options);
+  enable_lock_fencing(client);
   QFS_CO_RETURN_IF_ERROR(co_await client.connect(loop.get_time() + kConnectTimeout));
   if (access == Access::kNode)
     QFS_CO_RETURN_IF_ERROR(

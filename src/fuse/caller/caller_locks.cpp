@@ -7,6 +7,7 @@
 #include <array>
 
 #include "client/lock_manager.h"
+#include "fuse/caller/foreign_locks.h"
 #include "fuse/caller/process_ancestry.h"
 #include "fuse/mount_context.h"
 
@@ -61,13 +62,38 @@ Task<Result<void>> verify_related_locks(KernelRequest& request, uint32_t session
   co_return co_await locks.verify_locks(session_id, std::move(excluded_inode_ids), deadline);
 }
 
-}  // namespace
-
-uint32_t get_process_session_id(pid_t thread_id) {
-  return thread_id == 0 ? 0 : std::max(::getsid(thread_id), 0);
+Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
+                                        InodeId written_inode_id) {
+  return client.get_lock_manager().verify_locks(
+      process_session_id, {written_inode_id},
+      client.get_runtime().get_time() + kVerificationTimeout);
 }
 
-Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
+Task<Result<void>> verify_other_mounts(MountContext& context, pid_t thread_id,
+                                       uint32_t session_id) {
+  return verify_foreign_locks(
+      context.client, thread_id, session_id, context.get_time() + kVerificationTimeout,
+      [&context](LockSearch search) {
+        return context.caller_inspector.run_memory_reader(std::move(search));
+      });
+}
+
+// Runs the two checks concurrently, so that they share kVerificationTimeout.
+Task<Result<void>> run_checks(Task<Result<void>> first, Task<Result<void>> second) {
+  std::vector<Task<Result<void>>> checks;
+  checks.push_back(std::move(first));
+  checks.push_back(std::move(second));
+  const std::vector<Result<void>> results = co_await run_all(std::move(checks));
+  co_return results[0] ? results[1] : results[0];
+}
+
+bool may_have_locks(const KernelRequest& request) {
+  Client& client = request.get_context().client;
+  return client.get_lock_manager().has_locks() ||
+         has_foreign_lock_records(client, get_process_session_id(request.get_caller().pid));
+}
+
+Task<Result<void>> verify_own_mount(KernelRequest& request, InodeId written_inode_id) {
   Client& client = request.get_context().client;
   if (!client.get_lock_manager().has_locks()) co_return Result<void>{};
   Runtime& runtime = client.get_runtime();
@@ -97,11 +123,32 @@ Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId wri
   co_return *session_result;
 }
 
-Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
-                                        InodeId written_inode_id) {
-  return client.get_lock_manager().verify_locks(
-      process_session_id, {written_inode_id},
-      client.get_runtime().get_time() + kVerificationTimeout);
+}  // namespace
+
+uint32_t get_process_session_id(pid_t thread_id) {
+  return thread_id == 0 ? 0 : std::max(::getsid(thread_id), 0);
+}
+
+Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
+  const pid_t thread_id = request.get_caller().pid;
+  return run_checks(
+      verify_own_mount(request, written_inode_id),
+      verify_other_mounts(request.get_context(), thread_id, get_process_session_id(thread_id)));
+}
+
+Task<Result<void>> verify_locks_before_page_write(MountContext& context, pid_t opener_thread_id,
+                                                  uint32_t process_session_id,
+                                                  InodeId written_inode_id) {
+  return run_checks(verify_session_locks(context.client, process_session_id, written_inode_id),
+                    verify_other_mounts(context, opener_thread_id, process_session_id));
+}
+
+bool has_lock_beyond_commit(const KernelRequest& request, InodeId written_inode_id) {
+  Client& client = request.get_context().client;
+  const uint32_t session_id = get_process_session_id(request.get_caller().pid);
+  const auto holders = client.get_lock_manager().list_holders(session_id);
+  return holders.size() > holders.count(written_inode_id) ||
+         has_foreign_lock_records(client, session_id);
 }
 
 Task<Result<WriteResult>> write_under_caller_locks(
@@ -109,7 +156,7 @@ Task<Result<WriteResult>> write_under_caller_locks(
     std::function<Task<Result<WriteResult>>(Event*)> write,
     std::optional<Task<Result<void>>> precondition) {
   Client& client = request.get_context().client;
-  if (!precondition && !client.get_lock_manager().has_locks()) co_return co_await write(nullptr);
+  if (!precondition && !may_have_locks(request)) co_return co_await write(nullptr);
   std::optional<Event> commit_gate(std::in_place);
   std::optional<Result<WriteResult>> result;
   TaskScope scope(client.get_runtime());
@@ -140,8 +187,8 @@ Task<Result<WriteResult>> write_under_caller_locks(
 
 Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
                                          Task<Result<void>> attempt) {
-  if (!request.get_context().client.get_lock_manager().has_locks() ||
-      std::ranges::count(kVerifiedOpcodes, static_cast<fuse_opcode>(opcode)) == 0) {
+  if (std::ranges::count(kVerifiedOpcodes, static_cast<fuse_opcode>(opcode)) == 0 ||
+      !may_have_locks(request)) {
     return attempt;
   }
   return run_after_verification(request, std::move(attempt));

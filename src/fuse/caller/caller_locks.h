@@ -15,17 +15,23 @@
 
 namespace quorumfs {
 
-class Client;
 class KernelRequest;
+struct MountContext;
 
 // All threads outside the mount's PID namespace have session 0.
 uint32_t get_process_session_id(pid_t thread_id);
 
-// Succeeds if the exclusive locks that are attributed to the caller are still held. The commit of a
-// write checks those on its own inode. Errors: kLockLost, kUnavailable, kOverloaded.
+// Succeeds if the exclusive locks that are attributed to the caller are still held, on any mount of
+// this machine. The commit of a write checks this mount's on its own inode.
+// Errors: kLockLost, kUnavailable, kOverloaded.
 Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id);
-Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session_id,
-                                        InodeId written_inode_id);
+// A page write has no caller, so all locks of this mount in the opener's session count.
+Task<Result<void>> verify_locks_before_page_write(MountContext& context, pid_t opener_thread_id,
+                                                  uint32_t process_session_id,
+                                                  InodeId written_inode_id);
+// Returns whether the caller's session has a lock that the commit of a write would not check. A
+// buffered write could be committed after the loss or release of that lock.
+bool has_lock_beyond_commit(const KernelRequest& request, InodeId written_inode_id);
 
 // Runs `write` during that check, with a commit gate for Client::write_file(), which may be null.
 // The check starts once `precondition` has succeeded, so both count towards the write's deadline.

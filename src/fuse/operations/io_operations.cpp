@@ -6,6 +6,7 @@
 
 #include "client/immutable/writer_registry.h"
 #include "client/lock_manager.h"
+#include "fuse/caller/caller_locks.h"
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
@@ -117,14 +118,6 @@ struct WriteArguments {
   }
 };
 
-// A buffered write could be committed after the loss or release of a lock on another file.
-bool has_lock_on_other_file(const KernelRequest& request, InodeId inode_id) {
-  const LockManager& locks = request.get_context().client.get_lock_manager();
-  if (!locks.has_locks()) return false;
-  const auto holders = locks.list_holders(get_process_session_id(request.get_caller().pid));
-  return holders.size() > holders.count(inode_id);
-}
-
 // Writes or buffers all of the data, or none.
 Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write) {
   MountContext& context = request.get_context();
@@ -136,7 +129,7 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
                                  write.get_possible_range());
   const auto may_have_pages = [&] { return pages.may_have_pages(write.get_possible_range()); };
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
-      !context.is_handing_over && !has_lock_on_other_file(request, inode_id)) {
+      !context.is_handing_over && !has_lock_beyond_commit(request, inode_id)) {
     if (may_have_pages()) {
       QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *file.node, change));
     }
@@ -378,8 +371,11 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite,
                                        pages);
   context.open_file_updater.record_kernel_size(*node, pages.end);
-  const PageWriter::Target target{node->handle, node->mapping.shared_pages,
-                                  context.open_files.at(write.open_handle).process_session_id,
+  const auto verify_locks = std::bind_front(
+      verify_locks_before_page_write, std::ref(context), origin.thread_id,
+      context.open_files.at(write.open_handle).process_session_id.value_or(kNoProcessSessionId),
+      node->handle.inode_id);
+  const PageWriter::Target target{node->handle, node->mapping.shared_pages, verify_locks,
                                   context.open_file_updater.make_store_order_check(*node, pages)};
   co_await wait_for_buffered_writes(*node);
   const Result<void> result =

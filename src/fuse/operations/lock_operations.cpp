@@ -5,15 +5,13 @@
 
 #include "client/lock_manager.h"
 #include "fuse/caller/caller_locks.h"
+#include "fuse/caller/process_ancestry.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 
 namespace quorumfs {
 namespace {
-
-// No caller has this session.
-constexpr uint32_t kNoProcessSessionId = UINT32_MAX;
 
 constexpr Duration kConflictWaitDuration = 300ms;
 constexpr Duration kReleaseTimeout = 1s;
@@ -142,6 +140,13 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   lock.process_session_id = context.nfs_gateway.is_server_thread(request.get_caller().pid)
                                 ? kNoProcessSessionId
                                 : get_process_session_id(request.get_caller().pid);
+  if (lock.type == LockType::kExclusive) {
+    // In `(flock 9; command) 9>file`, the command is a child of the opener.
+    for (const pid_t thread_id :
+         std::set{request.get_caller().pid, context.open_files.at(open_handle).origin.thread_id}) {
+      if (get_process_session_id(thread_id) == lock.process_session_id) mark_descendants(thread_id);
+    }
+  }
   // The next holder must see what this one wrote.
   co_await wait_for_buffered_writes(*node);
   if (node->mapping.may_have_cached_pages) {

@@ -5,7 +5,6 @@
 #include "client/overload_retry.h"
 #include "client/transient_error.h"
 #include "common/stripe_geometry.h"
-#include "fuse/caller/caller_locks.h"
 #include "fuse/writes/write_sizer.h"
 #include "io/runtime/concurrent_loop.h"
 #include "protocol/file_extent.h"
@@ -159,10 +158,7 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
   remaining_ranges.remove(comparison.conflicts);
   remaining_ranges.remove(comparison.truncated_ranges);
   for (Range range : remaining_ranges.get_intersection(compared_range)) {
-    if (target.process_session_id) {
-      QFS_CO_RETURN_IF_ERROR(co_await verify_session_locks(client_, *target.process_session_id,
-                                                           target.handle.inode_id));
-    }
+    if (target.verify_locks) QFS_CO_RETURN_IF_ERROR(co_await target.verify_locks());
     const std::vector<FileExtent> expected_extents = slice_extents(extents, range);
     const WriteOptions options{.expected_extents = &expected_extents};
     const auto get_slice = [&](std::string_view data) {

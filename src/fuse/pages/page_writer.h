@@ -23,8 +23,8 @@ class PageWriter {
   struct Target {
     FileHandle handle;
     SharedPages& pages;
-    // If present, each attempt first verifies that session's locks on other files.
-    std::optional<uint32_t> process_session_id;
+    // If present, it precedes each commit, and fails after the loss of a lock that protects it.
+    std::function<Task<Result<void>>()> verify_locks;
     // Returns whether all stores preceded the acknowledgement of the changes that their pages lack.
     // Only then can a page be merged with those changes, because a store of an unchanged value is
     // invisible. If it is null, no page is merged.

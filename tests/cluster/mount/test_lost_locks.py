@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import multiprocessing
 import os
 import select
@@ -17,8 +18,8 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
-from local_cluster import wait_until
-from mount_support import expect_errno, open_descriptor
+from local_cluster import BINARY, wait_until
+from mount_support import add_mount, expect_errno, open_descriptor, pause_mount
 from test_locks import try_flock
 
 PARTITION_MASK = 4095
@@ -117,15 +118,12 @@ def test_descendant_that_a_container_init_has_adopted_is_fenced(cluster):
     assert run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True,
-                   reason="/proc does not show which children of a subreaper it has adopted")
 def test_descendant_that_a_subreaper_has_adopted_is_fenced(cluster):
     # 36 is PR_SET_CHILD_SUBREAPER. Start times have a resolution of 10 ms.
     program = ("import ctypes, subprocess, sys, time; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); "
                "time.sleep(0.1); subprocess.run(sys.argv[1:])")
     runner = [sys.executable, "-c", program]
-    check_known_issue(run_in_new_session(is_adopted_descendant_fenced, cluster, runner),
-                      "the adopted descendant removed the next holder's file")
+    assert run_in_new_session(is_adopted_descendant_fenced, cluster, runner)
 
 
 def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
@@ -149,21 +147,110 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         os.unlink(first / "temporary")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="only one client knows of the lock")
-@pytest.mark.parametrize("client", ["mount", "library"])
-def test_former_holder_is_fenced_on_another_client(cluster, client):
+@pytest.fixture(params=["mount", "buffered_mount", "mapping", "library", "command"])
+def write_through_other_client(request, cluster, tmp_path):
+    """A function that stores its argument in the file "data", or raises OSError."""
+    def write_to_path(path, data):
+        with open_descriptor(path, os.O_RDWR) as descriptor:
+            os.pwrite(descriptor, data, 0)
+
+    def store_to_mapping(data):
+        with open_descriptor(cluster.mounts[1] / "data", os.O_RDWR) as descriptor, \
+                mmap.mmap(descriptor, len(data)) as mapping:
+            mapping[:] = data
+            mapping.flush()
+
+    def write_with_library(data):
+        with quorumfs.FileSystem(cluster.config_path).open("/data", "r+b") as file:
+            file.write(data)
+
+    def run_put(data):
+        (tmp_path / "source").write_bytes(data)
+        result = cluster.run_command("put", tmp_path / "source", "/data", check=False)
+        if result.returncode != 0:
+            assert "unlock or close" in result.stderr
+            raise OSError(errno.EIO, result.stderr)
+
+    if request.param == "buffered_mount":
+        with add_mount(cluster, "-o", "writeback") as (mount_point, _):
+            yield lambda data: write_to_path(mount_point / "data", data)
+    else:
+        yield {"mount": lambda data: write_to_path(cluster.mounts[1] / "data", data),
+               "mapping": store_to_mapping, "library": write_with_library,
+               "command": run_put}[request.param]
+
+
+def test_former_holder_is_fenced_on_another_client(cluster, write_through_other_client):
     first, second = cluster.mounts
-    open_data = {"mount": lambda: open(second / "data", "wb"),
-                 "library": lambda: quorumfs.FileSystem(cluster.config_path).open("/data", "wb")}
+    (first / "data").write_bytes(b"...")
     with open_descriptor(first / "lock", os.O_RDWR | os.O_CREAT) as lock:
         assert try_flock(lock)
+        write_through_other_client(b"own")
+        assert (first / "data").read_bytes() == b"own"
         take_over_lock(cluster)
         with expect_errno(errno.EIO):
-            (first / "data").write_bytes(b"old")
-        with contextlib.suppress(OSError), open_data[client]() as file:
-            file.write(b"old")
-        check_known_issue((second / "data").read_bytes() == b"new",
-                          "the former holder replaced the next holder's data")
+            write_through_other_client(b"old")
+        assert (first / "data").read_bytes() == b"new"
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        write_through_other_client(b"end")
+    assert (first / "data").read_bytes() == b"end"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the records of locks are in /run")
+def test_former_holder_is_fenced_in_a_container_with_its_own_run_directory(cluster):
+    with open_descriptor(cluster.mounts[0] / "lock", os.O_RDWR | os.O_CREAT) as lock:
+        assert try_flock(lock)
+        take_over_lock(cluster)
+        subprocess.run(["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /run && exec "$@"',
+                        "sh", BINARY, "rm", "--config", cluster.config_path, "/data"], timeout=60)
+    check_known_issue((cluster.mounts[1] / "data").exists(), "the former holder removed the file")
+
+
+def check_other_mount_fences_only_the_holder(cluster):
+    first, second = cluster.mounts
+    script = f"flock lock sh -c 'echo locked; read line; rm {second}/data; echo $?'"
+    with run_lock_script(script, first) as resume:
+        take_over_lock(cluster)
+        with open_descriptor(second / "lock", os.O_RDWR) as lock:
+            (second / "dispatcher_log").write_bytes(b"line")
+            assert try_flock(lock)
+            assert resume() == b"1\n"
+
+
+def test_lost_lock_does_not_fence_an_unrelated_process_on_another_mount(cluster):
+    run_in_new_session(check_other_mount_fences_only_the_holder, cluster)
+
+
+def test_holder_whose_mount_has_died_is_fenced_until_it_closes_the_file(cluster):
+    first, second = cluster.mounts
+    lock = os.open(first / "lock", os.O_RDWR | os.O_CREAT)
+    try:
+        assert try_flock(lock)
+        cluster.kill_mount(0)
+        with add_mount(cluster) as (new_mount, _), expect_errno(errno.EIO):
+            (new_mount / "data").touch()
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(lock)
+    (second / "data").touch()
+
+
+def test_lock_fences_on_another_mount_only_until_its_release_after_a_takeover(cluster):
+    first, second = cluster.mounts
+    with add_mount(cluster) as (mount_point, _), \
+            open_descriptor(mount_point / "lock", os.O_RDWR | os.O_CREAT) as lock:
+        assert try_flock(lock)
+        pid_path = mount_point.with_suffix(".pid")
+        cluster.run_command("mount", mount_point, "--takeover", "--pid-file", pid_path)
+        (second / "held").touch()
+        with pause_mount(int(pid_path.read_text())), \
+                open_descriptor(second / "lock", os.O_RDWR) as next_lock:
+            wait_until(lambda: try_flock(next_lock), description="the lock to expire")
+        with expect_errno(errno.EIO):
+            (first / "lost").touch()
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        (first / "released").touch()
 
 
 def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
