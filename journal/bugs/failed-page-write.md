@@ -9,6 +9,6 @@
 **Fix.** The mount answers every page write with success, and reports the error from `msync`, `fsync` and the `close` of descriptors with `O_RDWR`.
 After any failure it forgets the page's checksum, so that no later write of it is accepted, and drops the page.
 
-**Cost.** `sync_file_range` and `syncfs` no longer report these errors. A later access reads the page again, which gives `SIGBUS` if the outage continues on a mount without `hard`.
+**Cost.** `sync_file_range` no longer reports these errors; `syncfs` [does again](syncfs.md). A later access reads the page again, which gives `SIGBUS` if the outage continues on a mount without `hard`.
 
 **Tests.** `test_conflict_fails_only_the_calls_that_acknowledge_stores` in `tests/cluster/mount/test_page_merges.py`, and `test_refused_store_fails_no_reader_and_leaves_the_page_cache` in `test_lost_writes.py`.

@@ -35,7 +35,7 @@ Result<void> check_call(int return_value, std::string_view call, const std::stri
 
 bool is_quorumfs_device(dev_t device) {
   return std::ranges::any_of(read_mount_table(), [&](const MountTableEntry& entry) {
-    return entry.device_number == device && entry.file_system_type == kFileSystemType;
+    return entry.device_number == device && entry.is_quorumfs();
   });
 }
 

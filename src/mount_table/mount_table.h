@@ -3,14 +3,15 @@
 #include <sys/types.h>
 
 #include <string>
-#include <string_view>
 #include <vector>
 
 namespace quorumfs {
 
-inline constexpr std::string_view kFileSystemType = "fuse.quorumfs";
-
 struct MountTableEntry {
+  bool is_quorumfs() const {
+    return file_system_type == "fuse.quorumfs" || file_system_type == "fuseblk.quorumfs";
+  }
+
   std::string mount_point;
   std::string file_system_type;
   // 0 in an fstab.

@@ -93,7 +93,7 @@ def add_mount(cluster, *arguments):
 
 def make_isolation_script(mount_point):
     """In a new mount namespace, the copies of other tests' mounts keep their processes running."""
-    return (f"findmnt -rn -o TARGET -t fuse.quorumfs | grep -vxF {mount_point}"
+    return (f"findmnt -rn -o TARGET -t fuse.quorumfs,fuseblk.quorumfs | grep -vxF {mount_point}"
             " | xargs -r umount --lazy --no-canonicalize")
 
 

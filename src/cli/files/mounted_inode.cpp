@@ -30,8 +30,7 @@ bool is_mounted_inode(const std::string& local_path, const FileAttributes& inode
 
 std::string strip_mount_point(const std::string& path, const FileAttributes& root) {
   for (const MountTableEntry& mount : read_mount_table()) {
-    if (mount.file_system_type == kFileSystemType &&
-        (path + "/").starts_with(mount.mount_point + "/") &&
+    if (mount.is_quorumfs() && (path + "/").starts_with(mount.mount_point + "/") &&
         is_mounted_inode(mount.mount_point, root)) {
       return path == mount.mount_point ? "/" : path.substr(mount.mount_point.size());
     }

@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
-#include <sys/utsname.h>
 
 #include <climits>
-#include <cstring>
 
 #include "common/stripe_geometry.h"
 #include "fuse/caller/call_transfers.h"
 #include "fuse/caller/thread_files.h"
+#include "fuse/kernel/kernel_version.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -94,12 +93,6 @@ std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Tra
     match->call_length = std::max(match->call_length, length);
   }
   return match;
-}
-
-bool has_kernel_version(const char* version) {
-  utsname system{};
-  uname(&system);
-  return strverscmp(system.release, version) >= 0;
 }
 
 // For a request that matches no transfer.

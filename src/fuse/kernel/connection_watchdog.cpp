@@ -19,7 +19,9 @@ constexpr int kAbortSignal = SIGUSR1;
 
 // Containers usually lack /sys/fs/fuse/connections, so root uses a detached mount of fusectl.
 Descriptor open_abort_file(dev_t device_number) {
-  const std::string path = fmt::format("{}/abort", minor(device_number));
+  // The kernel's own form of a device number.
+  const std::string path =
+      fmt::format("{}/abort", major(device_number) << 20 | minor(device_number));
   const Descriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
   if (fsconfig(context.get_number(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return Descriptor(open(("/sys/fs/fuse/connections/" + path).c_str(), O_WRONLY | O_CLOEXEC));

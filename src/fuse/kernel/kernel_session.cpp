@@ -15,6 +15,8 @@
 
 #include "common/log.h"
 #include "common/stripe_geometry.h"
+#include "fuse/kernel/kernel_version.h"
+#include "fuse/mount_point/loop_device.h"
 
 namespace quorumfs {
 namespace {
@@ -49,6 +51,19 @@ std::vector<std::string> list_kernel_options(const MountOptions& options) {
   return kernel_options;
 }
 
+// From Linux 6.18, the kernel sends FUSE_SYNCFS to the mount of a block device. From 7.4, it offers
+// that to any mount by root. See journal/bugs/syncfs.md.
+std::optional<LoopDevice> create_device_for_syncfs(const MountOptions& options) {
+  if (!options.is_writeback || options.device_minor != 0 || !has_kernel_version("6.18") ||
+      has_kernel_version("7.4")) {
+    return {};
+  }
+  Result<LoopDevice> device = LoopDevice::create_empty();
+  if (device) return std::move(*device);
+  QFS_LOG_WARNING("syncfs will not wait for buffered writes: {}", device.error().message);
+  return {};
+}
+
 }  // namespace
 
 size_t KernelSession::read_max_page_count() {
@@ -61,9 +76,9 @@ KernelSession::~KernelSession() {
   stop_receiving();
   reply_writer_.reset();
   if (session_ == nullptr) return;
-  const bool is_attached = identity_.open_root().has_value();
   watchdog_.reset();
   fuse_session_destroy(session_);
+  const bool is_attached = identity_.open_root().has_value();
   // fuse_session_unmount() would detach whichever mount is at the path.
   if (identity_.path.empty() || (!is_attached && !covers_dead_mount_)) return;
   if (const Result<void> result = detach_dead_mounts(identity_.path); !result) {
@@ -115,10 +130,13 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
   max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   QFS_RETURN_IF_ERROR(create_session(options, operations, std::move(unmount_handler)));
   covers_dead_mount_ = is_dead_mount(mount_point);
-  if (covers_dead_mount_ || options.device_minor != 0) {
+  const std::optional<LoopDevice> block_device = create_device_for_syncfs(options);
+  if (covers_dead_mount_ || options.device_minor != 0 || block_device) {
     // libfuse refuses a mount point that it cannot stat.
-    QFS_ASSIGN_OR_RETURN(const DetachedMount mount,
-                         create_detached_mount(list_kernel_options(options), options.device_minor));
+    QFS_ASSIGN_OR_RETURN(
+        const DetachedMount mount,
+        block_device ? create_block_device_mount(list_kernel_options(options), block_device->path)
+                     : create_detached_mount(list_kernel_options(options), options.device_minor));
     QFS_RETURN_IF_ERROR(open_connection(mount.device));
     QFS_RETURN_IF_ERROR(covers_dead_mount_ ? replace_dead_mount(mount_point, mount.tree)
                                            : attach_mount(mount_point, mount.tree));
@@ -284,9 +302,13 @@ bool KernelSession::should_defer_request() const {
 bool KernelSession::dispatch_received_request() {
   const fuse_buf request{.size = get_request_header().len,
                          .mem = receive_buffer_.get_mutable_data()};
-  // libfuse 3.14 has no callback for FUSE_SYNCFS. Only block devices get a real FUSE_BMAP.
-  uint32_t& opcode = static_cast<fuse_in_header*>(request.mem)->opcode;
-  if (opcode == FUSE_SYNCFS) opcode = FUSE_BMAP;
+  // libfuse 3.14 has no callback for FUSE_SYNCFS. A real FUSE_BMAP has a block size.
+  auto* const header = static_cast<fuse_in_header*>(request.mem);
+  uint32_t& opcode = header->opcode;
+  if (opcode == FUSE_SYNCFS) {
+    opcode = FUSE_BMAP;
+    *reinterpret_cast<fuse_bmap_in*>(header + 1) = {};
+  }
   // It has none for FUSE_TMPFILE either, whose flags include O_TMPFILE.
   if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
   fuse_session_process_buf(session_, &request);

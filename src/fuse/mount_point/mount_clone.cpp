@@ -7,16 +7,20 @@
 namespace quorumfs {
 namespace {
 
-// The kernel's removal of a clone blocks the loop for an RCU grace period, so successive opens
-// share one. This also delays the exit after an unmount.
+// The kernel's removal of a clone takes an RCU grace period, so successive opens share one.
+// This also delays the exit after an unmount.
 constexpr Duration kRemovalDelay = 100ms;
 constexpr size_t kMaxSearchCount = 8;
 
 }  // namespace
 
 MountClone::MountClone(EventLoop& loop, const MountIdentity& mount)
-    : runtime_(loop), mount_(mount), search_threads_(loop, kMaxSearchCount) {
+    : runtime_(loop),
+      mount_(mount),
+      search_threads_(loop, kMaxSearchCount),
+      closing_thread_(std::make_shared<BlockingPool>(loop, 1)) {
   search_threads_.start_first_thread();
+  closing_thread_->start_first_thread();
 }
 
 std::shared_ptr<void> MountClone::acquire_reference_by_path() {
@@ -49,11 +53,18 @@ MountIdentity MountClone::get_identity() const {
           mount_.root_inode_id};
 }
 
+std::shared_ptr<Descriptor> MountClone::share_descriptor(Descriptor descriptor) {
+  return {new Descriptor(std::move(descriptor)),
+          [pool = closing_thread_](const Descriptor* shared) {
+            pool->submit([shared] { delete shared; });
+          }};
+}
+
 std::shared_ptr<Descriptor> MountClone::clone_directory(Descriptor directory) {
   Descriptor clone(
       open_tree(directory.get_number(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
   is_bind_mount_ = clone.get_number() >= 0;
-  auto reference = std::make_shared<Descriptor>(std::move(is_bind_mount_ ? clone : directory));
+  auto reference = share_descriptor(std::move(is_bind_mount_ ? clone : directory));
   directory_ = reference;
   delay_removal();
   return reference;

@@ -23,6 +23,8 @@ class MountClone {
   void delay_removal();
   // Returns the identity of the referenced directory, or without one that of the mount.
   MountIdentity get_identity() const;
+  // Another thread closes the result. See create_block_device_mount().
+  std::shared_ptr<Descriptor> share_descriptor(Descriptor descriptor);
 
  private:
   std::shared_ptr<Descriptor> clone_directory(Descriptor directory);
@@ -34,6 +36,8 @@ class MountClone {
   std::shared_ptr<void> delayed_reference_;
   Callback removal_callback_{[this] { delayed_reference_.reset(); }};
   BlockingPool search_threads_;
+  // References can outlive this object.
+  std::shared_ptr<BlockingPool> closing_thread_;
 };
 
 }  // namespace quorumfs

@@ -82,7 +82,7 @@ Result<Descriptor> create_tree(const Descriptor& context, unsigned attributes) {
   return tree;
 }
 
-Result<DetachedMount> create_fuse_mount(std::vector<std::string> options) {
+Result<DetachedMount> create_fuse_mount(const char* type, std::vector<std::string> options) {
   QFS_ASSIGN_OR_RETURN(Descriptor device, Descriptor::open_path("/dev/fuse", O_RDWR));
   options.insert(options.end(),
                  {fmt::format("fd={}", device.get_number()), fmt::format("rootmode={:o}", S_IFDIR),
@@ -92,7 +92,7 @@ Result<DetachedMount> create_fuse_mount(std::vector<std::string> options) {
                                                              {"nodev", MOUNT_ATTR_NODEV},
                                                              {"noexec", MOUNT_ATTR_NOEXEC},
                                                              {"noatime", MOUNT_ATTR_NOATIME}};
-  const Descriptor context(fsopen("fuse", FSOPEN_CLOEXEC));
+  const Descriptor context(fsopen(type, FSOPEN_CLOEXEC));
   if (context.get_number() < 0) return make_system_error(errno, "fsopen");
   unsigned attributes = MOUNT_ATTR_NOSUID | MOUNT_ATTR_NODEV;
   for (const std::string& option : options) {
@@ -150,7 +150,7 @@ std::string normalize_mount_point(const std::string& path) {
 bool is_mounted(const std::string& path) {
   const std::string mount_point = normalize_mount_point(path);
   return std::ranges::any_of(read_mount_table(), [&](const MountTableEntry& entry) {
-    return entry.mount_point == mount_point && entry.file_system_type == kFileSystemType;
+    return entry.mount_point == mount_point && entry.is_quorumfs();
   });
 }
 
@@ -182,12 +182,20 @@ Result<DetachedMount> create_detached_mount(const std::vector<std::string>& opti
       if (minor(number) >= device_minor) break;
       placeholders.push_back(std::move(tree));
     }
-    QFS_ASSIGN_OR_RETURN(DetachedMount mount, create_fuse_mount(options));
+    QFS_ASSIGN_OR_RETURN(DetachedMount mount, create_fuse_mount("fuse", options));
     if (device_minor == 0 || read_device_number(mount.tree) == makedev(0, device_minor))
       return mount;
   }
   return make_error(ErrorCode::kBusy, "device_minor={} is in use by another file system",
                     device_minor);
+}
+
+Result<DetachedMount> create_block_device_mount(std::vector<std::string> options,
+                                                const std::string& device_path) {
+  std::erase_if(options, [](const std::string& option) { return option.starts_with("fsname="); });
+  options.insert(options.end(),
+                 {"fsname=" + device_path, fmt::format("blksize={}", getpagesize())});
+  return create_fuse_mount("fuseblk", std::move(options));
 }
 
 Result<void> attach_mount(const std::string& path, const Descriptor& tree, unsigned flags) {

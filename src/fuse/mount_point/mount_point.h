@@ -45,6 +45,10 @@ struct DetachedMount {
 // needs CAP_SYS_ADMIN. Errors: kBusy if that number is in use.
 Result<DetachedMount> create_detached_mount(const std::vector<std::string>& options,
                                             uint32_t device_minor);
+// The same with the type fuseblk. Whoever closes the last reference to such a mount waits for its
+// process, so that process's loop must not.
+Result<DetachedMount> create_block_device_mount(std::vector<std::string> options,
+                                                const std::string& device_path);
 Result<void> attach_mount(const std::string& path, const Descriptor& tree, unsigned flags = 0);
 
 // The functions below call getxattr(2) on `path`.

@@ -61,6 +61,8 @@ class AttributeRefresher {
   // whether it did.
   bool answer_own_request(fuse_req_t request, std::string_view name);
   bool is_own_thread(pid_t thread_id) const { return accessor_.find_access(thread_id).has_value(); }
+  // For other calls that must not need the cluster to pass the mount's root.
+  MountAccessor& get_accessor() { return accessor_; }
   // Ends all waits. Call it when the session stops receiving.
   void stop_refreshes();
 

@@ -377,7 +377,9 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
 }
 
 // KernelSession delivers FUSE_SYNCFS as FUSE_BMAP.
-KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t, uint64_t) {
+KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t block_size,
+                                     uint64_t) {
+  if (block_size != 0) co_return make_error(ErrorCode::kNotSupported, "FIBMAP is not supported");
   std::vector<std::shared_ptr<WriteBuffer>> buffers;
   std::vector<Task<Result<void>>> flushes;
   for (const auto& [open_handle, open_file] : request.get_context().open_files) {
@@ -385,6 +387,7 @@ KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t,
     flushes.push_back(buffers.emplace_back(open_file.write_buffer)->flush_writes());
   }
   const std::vector<Result<void>> results = co_await run_all(std::move(flushes));
+  co_await request.get_context().syncfs_errors.wait_for_reports();
   for (const Result<void>& result : results) QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();
 }

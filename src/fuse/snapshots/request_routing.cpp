@@ -1,6 +1,7 @@
 // Keeps every request on a snapshot node from the handlers of live inodes.
 #include <cstring>
 
+#include "fuse/mount_context.h"
 #include "fuse/operations/handle_lookup.h"
 #include "fuse/snapshots/snapshot_requests.h"
 
@@ -11,6 +12,8 @@ using Operations = fuse_lowlevel_ops;
 
 template <auto kHandler, typename... Arguments>
 void route_request(fuse_req_t request, fuse_ino_t node_id, Arguments... arguments) {
+  if (node_id == SyncfsErrorReporter::kNodeId)
+    return KernelSession::get_context(request).syncfs_errors.answer_request(request);
   const Operations& operations = is_snapshot_node(node_id)
                                      ? get_snapshot_operations()
                                      : KernelSession::get_context(request).live_operations;
@@ -20,6 +23,8 @@ void route_request(fuse_req_t request, fuse_ino_t node_id, Arguments... argument
 }
 
 void route_lookup(fuse_req_t request, fuse_ino_t node_id, const char* name) {
+  const SyncfsErrorReporter& reporter = KernelSession::get_context(request).syncfs_errors;
+  if (reporter.is_own_lookup(request, name)) return reporter.answer_request(request);
   if (is_handle_lookup(name)) return dispatch_handle_lookup(request, node_id, name);
   route_request<&Operations::lookup>(request, node_id, name);
 }

@@ -69,7 +69,7 @@ Task<bool> Drain::defer_until_quiescent(Deadline deadline) {
     context_.is_awaiting_own_calls = !is_flushing && !has_unfinished_operation(context_);
     if (context_.is_awaiting_own_calls && !may_wait_for_pages(context_) &&
         context_.attribute_refresher.is_idle() && context_.directory_relocator.is_idle() &&
-        context_.session.get_reply_writer().is_idle()) {
+        context_.syncfs_errors.is_idle() && context_.session.get_reply_writer().is_idle()) {
       co_return true;
     }
     dispatch_blocking_requests();

@@ -69,16 +69,18 @@ bool transfer_state(const Descriptor& successor, std::span<const int> descriptor
 Result<bool> park_connection(MountContext& context) {
   const MountIdentity& mount = context.session.get_identity();
   QFS_ASSIGN_OR_RETURN(const Descriptor state, write_state_file(context));
-  QFS_ASSIGN_OR_RETURN(const Descriptor root, mount.open_root());
-  const Descriptor tree(
-      open_tree(root.get_number(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
-  if (tree.get_number() < 0) return make_system_error(errno, "open_tree");
+  MountClone& clone = context.session.get_clone();
+  QFS_ASSIGN_OR_RETURN(Descriptor root_descriptor, mount.open_root());
+  const std::shared_ptr<Descriptor> root = clone.share_descriptor(std::move(root_descriptor));
+  const std::shared_ptr<Descriptor> tree = clone.share_descriptor(Descriptor(
+      open_tree(root->get_number(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
+  if (tree->get_number() < 0) return make_system_error(errno, "open_tree");
   QFS_RETURN_IF_ERROR(detach_mount(mount.path));
   if (RelatedMounts::read_from_kernel(mount.device_number).locations.empty()) return false;
   QFS_ASSIGN_OR_RETURN(const MountIdentity directory, MountIdentity::read_from_path(mount.path));
   QFS_ASSIGN_OR_RETURN(const Descriptor listener, listen_for_successors(directory));
   const std::array descriptors{state.get_number(), context.session.get_device_descriptor(),
-                               tree.get_number()};
+                               tree->get_number()};
   const pid_t process_id = fork();
   if (process_id < 0) return make_system_error(errno, "fork");
   if (process_id == 0) wait_for_next_mount(listener, descriptors);
@@ -120,8 +122,9 @@ Task<void> Handover::serve_successors(Descriptor listener) {
 
 Task<void> Handover::park_bound_mount() {
   const MountIdentity& mount = context_.session.get_identity();
-  if (geteuid() != 0 || !context_.session.is_receiving() || !mount.open_root() ||
-      RelatedMounts::read_from_kernel(mount.device_number).locations.size() <= 1) {
+  if (geteuid() != 0 || !context_.session.is_receiving() ||
+      RelatedMounts::read_from_kernel(mount.device_number).locations.size() <= 1 ||
+      !mount.open_root()) {
     co_return;
   }
   Drain drain(context_);

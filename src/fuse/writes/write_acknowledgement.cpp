@@ -16,7 +16,10 @@ void record_lost_write(MountContext& context, const MountNode& node, RequestOrig
     file.has_reported_page_write_error = false;
   }
   // Nobody can open a file that is gone.
-  if (error.code != ErrorCode::kFileGone) context.unreported_write_errors[node.handle] = error;
+  if (error.code != ErrorCode::kFileGone) {
+    context.unreported_write_errors[node.handle] = error;
+    context.syncfs_errors.report_loss();
+  }
   context.client.get_writer_registry().record_failed_write(node.handle);
   context.failed_write_log.record_failure(origin, error);
 }

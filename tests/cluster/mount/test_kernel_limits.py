@@ -1,7 +1,5 @@
 """Known issues of writes, where the kernel withholds a call or its details from the mount."""
 
-import ctypes
-import errno
 import os
 import signal
 import time
@@ -11,21 +9,8 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import FORK_CONTEXT, add_mount, expect_errno, start_process
+from mount_support import FORK_CONTEXT, start_process
 from test_system_calls import APPEND_FLAGS
-
-
-@pytest.mark.xfail([*map(int, os.uname().release.split(".")[:2])] < [7, 4], raises=KnownIssue,
-                   strict=True, reason="the kernel lacks FUSE_HAS_SYNCFS")
-def test_syncfs_reports_a_dropped_buffered_write(shared_cluster, shared_directories):
-    with add_mount(shared_cluster, "-o", "writeback") as (mount_point, _):
-        descriptor = os.open(mount_point / shared_directories[0].name / "file", APPEND_FLAGS)
-        (shared_directories[0] / "file").unlink()
-        os.write(descriptor, b"dropped")
-        result = ctypes.CDLL(None).syncfs(descriptor)
-        with expect_errno(errno.ESTALE):
-            os.close(descriptor)
-    check_known_issue(result != 0, "syncfs succeeded")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the inode's lock ignores signals")

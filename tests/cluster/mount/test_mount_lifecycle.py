@@ -153,11 +153,14 @@ def test_mount_avoids_its_path_between_leaving_that_group_and_returning(shared_c
 
 @requires_root
 @pytest.mark.parametrize("exit_code", ["killed", "exited"])
-def test_unit_aborts_the_connection_of_a_killed_mount_without_unmounting(shared_cluster, exit_code):
+@pytest.mark.parametrize("options", ["rw", "writeback"])
+def test_unit_aborts_the_connection_of_a_killed_mount_without_unmounting(
+    shared_cluster, exit_code, options
+):
     unit = (REPOSITORY_DIRECTORY / "packaging/quorumfs-mount@.service").read_text()
     command = re.search("^ExecStopPost=-(.*) %f", unit, re.MULTILINE)[1].replace("$$", "$")
     script = 'mountpoint -q "$0" || mount -t fusectl fusectl "$0"; exec "$@"'
-    with add_mount(shared_cluster) as (mount_point, pid):
+    with add_mount(shared_cluster, "-o", options) as (mount_point, pid):
         os.kill(pid, signal.SIGSTOP)
         try:
             subprocess.run(
