@@ -27,7 +27,7 @@ So does the GETATTR of a moved directory whose new path is unreachable.
 
 Three wrong answers remained. Offset -1 in a reused entry overwrote the previous write, `RWF_NOAPPEND` in one appended, and a split write tore if its submission waited: 5 of 6 MiB were visible during a page fault.
 
-**Clear `FUSE_ASYNC_DIO`.** Tried, as a change of one line, and rejected. Every caller then waits for its request, and 7.3 advances offset -1. But:
+**Clear `FUSE_ASYNC_DIO`.** Tried, as a change of one line, and rejected then; [it is now the default from 7.3](../bugs/io-uring-file-offset.md). Every caller then waits for its request, and 7.3 advances offset -1. But:
 
 - The queue depth becomes 1. The table has `fio --ioengine=libaio --direct=1 --iodepth=32 --bs=16k`, in three alternating runs of 3 s on 14 local nodes and 4 cores of an overloaded host.
 - The parts of a large write no longer arrive together. The mount would have to write ahead from a ring's entry, which can be a finished or a later one with another length.

@@ -48,6 +48,8 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
       options.is_writeback = true;
     } else if (item == "hard") {
       options.is_hard = true;
+    } else if (item == "async_dio") {
+      options.uses_async_dio = true;
     } else if (item == "nopoll") {
       options.is_polling_enabled = false;
     } else if (item.starts_with("attribute_timeout_ms=")) {

@@ -32,6 +32,11 @@ struct MountOptions {
   Duration connection_timeout = 0s;
   // Polls for input around reads, lookups and opens while cores are idle, instead of sleeping.
   bool is_polling_enabled = true;
+  // Lets a thread have many AIO and io_uring requests in progress, which makes its small reads 30
+  // times faster. Off from Linux 7.3, because the kernel then does not advance the offset -1 of
+  // io_uring. Turn it on for programs that pass explicit offsets. Earlier kernels always have it.
+  // See journal/bugs/io-uring-file-offset.md.
+  bool uses_async_dio = false;
   // The minor number of st_dev, which NFS-Ganesha puts into its handles. 0 lets the kernel choose.
   uint32_t device_minor = 0;
   // Options that libfuse and the kernel interpret, such as ro.

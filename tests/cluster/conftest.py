@@ -47,6 +47,14 @@ def shared_cluster():
         yield cluster
 
 
+@pytest.fixture(scope="module")
+def async_dio_cluster():
+    """Like shared_cluster. AIO and io_uring calls do not wait, as on kernels before 7.3."""
+    with run_cluster(node_count=14, mount_count=2,
+                     arguments=["--mount-options", "async_dio"]) as cluster:
+        yield cluster
+
+
 @pytest.fixture
 def shared_directories(shared_cluster):
     """One new directory of the shared cluster, as a path on each of its mounts."""

@@ -14,6 +14,10 @@ namespace quorumfs {
 struct Transfer {
   static constexpr uint64_t kFileOffset = UINT64_MAX;
 
+  bool has_same_buffers(const Transfer& other) const {
+    return address == other.address && count == other.count && is_vectored == other.is_vectored;
+  }
+
   // Absent for a registered file of io_uring.
   std::optional<uint32_t> descriptor;
   // Of a buffer, or with `is_vectored` of an array of iovec.

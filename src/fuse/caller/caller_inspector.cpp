@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kMaxReaderCount = 64;
 // With more writing threads, most writes open a file.
 constexpr size_t kMaxOpenFileCount = 512;
+// Above it, the byte counts of ended threads are removed.
+constexpr size_t kMaxWriterCount = 4096;
 // A thread that has queued its request is about to sleep, but may have to wait for a core first.
 constexpr Duration kMinSleepPollInterval = 10us;
 constexpr Duration kMaxSleepPollInterval = 1ms;
@@ -311,6 +313,20 @@ Task<bool> CallerInspector::has_unfinished_write(SystemCall call,
            });
   };
   co_return (co_await run_file_reader(find_write)).value_or(false);
+}
+
+// fuse_direct_write_iter() counts the whole call before it sends the first request.
+Task<uint64_t> CallerInspector::read_max_write_length(pid_t thread_id) {
+  const auto read_byte_count = [thread_id] {
+    return parse_field(read_thread_file(thread_id, "io"), "\nwrite_bytes:");
+  };
+  const uint64_t byte_count = (co_await run_file_reader(read_byte_count)).value_or(0);
+  if (written_byte_counts_.size() >= kMaxWriterCount) {
+    std::erase_if(written_byte_counts_, [](const auto& entry) { return has_exited(entry.first); });
+  }
+  const uint64_t last_byte_count = std::exchange(written_byte_counts_[thread_id], byte_count);
+  // Otherwise the last count is that of an earlier thread with this id.
+  co_return byte_count > last_byte_count ? byte_count - last_byte_count : byte_count;
 }
 
 Task<bool> CallerInspector::has_finished_ring_submission(pid_t thread_id) {

@@ -89,6 +89,9 @@ class CallerInspector {
   Task<bool> has_blocked_mmap(pid_t thread_id);
   // Returns whether the thread is known not to be between two requests of an io_uring write.
   Task<bool> has_finished_ring_submission(pid_t thread_id);
+  // Returns a bound on the length of the write in which the thread waits: all that it has written
+  // to any file since the last call for it. Returns 0 if the kernel does not count that.
+  Task<uint64_t> read_max_write_length(pid_t thread_id);
   // Searches the processes of `session_ids`. Finds none if the kernel has no I/O accounting.
   Task<std::vector<BlockedWrite>> list_blocked_writes(std::set<pid_t> session_ids);
   // Returns whether one of `writes` is still in progress, on the mount and inode that `call`
@@ -109,6 +112,7 @@ class CallerInspector {
   EventLoop& loop_;
   const bool has_ptrace_capability_;
   std::map<pid_t, std::shared_ptr<Descriptor>> system_call_files_;
+  std::map<pid_t, uint64_t> written_byte_counts_;
   // The files `syscall` and `stat` cannot be read during an execve(2), which can wait for this
   // mount.
   BlockingPool file_readers_;

@@ -6,7 +6,6 @@
 #include <climits>
 
 #include "common/stripe_geometry.h"
-#include "fuse/caller/call_transfers.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/kernel/kernel_version.h"
 #include "io/runtime/task_scope.h"
@@ -52,12 +51,18 @@ bool may_be_append(const TransferRequest& write) {
   return write.is_at_possible_size || write.follows_append;
 }
 
+// Returns where `write` would start within `transfer`.
+uint64_t get_position(const Transfer& transfer, const TransferRequest& write) {
+  return is_append_transfer(transfer, write) || transfer.offset == Transfer::kFileOffset
+             ? 0
+             : write.offset - transfer.offset;
+}
+
 // If `write` is a request of `transfer`, returns the length from its start to the end of that.
 std::optional<uint64_t> match_transfer(pid_t thread_id, const Transfer& transfer,
                                        const TransferRequest& write) {
   const bool is_append = is_append_transfer(transfer, write);
-  const uint64_t position =
-      is_append || transfer.offset == Transfer::kFileOffset ? 0 : write.offset - transfer.offset;
+  const uint64_t position = get_position(transfer, write);
   const std::vector<iovec> buffers = read_buffer_list(thread_id, transfer);
   const uint64_t length = get_total_length(buffers);
   if (position >= length) return {};
@@ -87,7 +92,16 @@ std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Tra
     WriteKind kind = get_transfer_kind(transfer, write);
     // An overwrite with the same bytes, or an append at a size that the mount has not recorded.
     if (kind == WriteKind::kAppend && !may_be_append(write)) kind = WriteKind::kAmbiguous;
-    if (!match) match = {.kind = kind, .is_asynchronous = true, .min_remaining_length = *length};
+    if (!match) {
+      match = {.kind = kind,
+               .is_asynchronous = true,
+               .min_remaining_length = *length,
+               .transfer = transfer};
+    }
+    if (match->transfer &&
+        (!match->transfer->has_same_buffers(transfer) || get_position(transfer, write) != 0)) {
+      match->transfer.reset();
+    }
     match->min_remaining_length = std::min(match->min_remaining_length, *length);
     if (match->kind != kind) match->kind = WriteKind::kAmbiguous;
     match->call_length = std::max(match->call_length, length);
@@ -194,15 +208,17 @@ Result<std::optional<WriteMatch>> match_aio_call(const SystemCall& call,
     return make_error(ErrorCode::kNotSupported,
                       "the writes of one io_submit differ in RWF_APPEND or RWF_NOAPPEND");
   }
-  if (kind == WriteKind::kOverwrite && (!may_be_append(write) || !write.may_be_within_size)) {
-    const bool may_be_split = std::ranges::any_of(transfers, [&](const Transfer& transfer) {
-      return may_have_next_part(write, transfer.is_vectored ? transfer.count : 1);
-    });
-    if (!may_be_split) return WriteMatch{kind, true};
-    return match_transfers(call.thread_id, transfers, write).value_or(WriteMatch{kind, true});
-  }
-  const std::optional<WriteMatch> match = match_transfers(call.thread_id, transfers, write);
-  if (!write.may_be_within_size) return match.value_or(WriteMatch{kind, true});
+  const bool is_complete = std::ranges::none_of(transfers, [&](const Transfer& transfer) {
+    return may_have_next_part(write, transfer.is_vectored ? transfer.count : 1);
+  });
+  const bool is_overwrite = kind == WriteKind::kOverwrite && !may_be_append(write);
+  // The thread waits in the request's own call.
+  const bool is_waiting = !write.may_be_within_size || !takes_asynchronous_path(write);
+  std::optional<WriteMatch> match;
+  if (!is_complete || !(is_overwrite || (is_waiting && kind == WriteKind::kOverwrite)))
+    match = match_transfers(call.thread_id, transfers, write);
+  if (!match && (is_overwrite || is_waiting)) match = WriteMatch{kind, true};
+  if (match) match->is_complete = is_complete;
   return match;
 }
 
@@ -285,16 +301,6 @@ Result<WriteMatch> inspect_write(const SystemCall& call, const TransferRequest& 
                     .may_use_file_offset = may_use_file_offset};
 }
 
-Result<void> check_write_is_atomic(const WriteMatch& match, const TransferRequest& write) {
-  const bool may_be_split = match.min_remaining_length == 0
-                                ? may_have_next_part(write, 1)
-                                : match.min_remaining_length > write.data.size();
-  if (!match.is_asynchronous || !may_be_split || takes_asynchronous_path(write)) return {};
-  return make_error(ErrorCode::kNotSupported,
-                    "before Linux 6.13, an AIO or io_uring write of over {} pages needs O_DIRECT",
-                    kMinSplitPageCount);
-}
-
 Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read) {
   const pid_t thread_id = call.thread_id;
   if (!call.is_running_io_uring() && !may_have_unfinished_ring_entry(thread_id)) return {};
@@ -323,15 +329,8 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
   return check_ring_advances_offset(read);
 }
 
-std::optional<CallData> read_matching_data(const SystemCall& call, const TransferRequest& write,
-                                           bool is_append, uint64_t position) {
-  const Transfer transfer = get_synchronous_transfer(call);
-  const DescriptorState descriptor = read_descriptor_state(call.thread_id, call.arguments[0]);
-  const uint64_t offset =
-      transfer.offset == Transfer::kFileOffset ? descriptor.offset : transfer.offset;
-  if (descriptor.inode_id != write.inode_id || (!is_append && offset + position != write.offset)) {
-    return {};
-  }
+std::optional<CallData> read_transfer_data(const SystemCall& call, const Transfer& transfer,
+                                           const TransferRequest& write, uint64_t position) {
   const std::vector<iovec> buffers = read_buffer_list(call.thread_id, transfer);
   // The kernel shortens the call to MAX_RW_COUNT, and to RLIMIT_FSIZE, which is 0 here if
   // unlimited.
@@ -344,6 +343,18 @@ std::optional<CallData> read_matching_data(const SystemCall& call, const Transfe
                                   std::min(call_length - position, kMaxWriteLength));
   if (!data.get_view().starts_with(write.data.get_view())) return {};
   return CallData{data, call_length - position};
+}
+
+std::optional<CallData> read_matching_data(const SystemCall& call, const TransferRequest& write,
+                                           bool is_append, uint64_t position) {
+  const Transfer transfer = get_synchronous_transfer(call);
+  const DescriptorState descriptor = read_descriptor_state(call.thread_id, call.arguments[0]);
+  const uint64_t offset =
+      transfer.offset == Transfer::kFileOffset ? descriptor.offset : transfer.offset;
+  if (descriptor.inode_id != write.inode_id || (!is_append && offset + position != write.offset)) {
+    return {};
+  }
+  return read_transfer_data(call, transfer, write, position);
 }
 
 // Returns the result of `reader`, which reads the memory of a thread that waits for a write.
@@ -368,7 +379,8 @@ Task<Result<T>> read_writer_memory(CallerInspector& inspector, pid_t thread_id, 
 }  // namespace
 
 bool takes_asynchronous_path(const TransferRequest& request) {
-  return (request.file_flags & O_DIRECT) != 0 || has_kernel_version("6.13");
+  return request.uses_async_dio &&
+         ((request.file_flags & O_DIRECT) != 0 || has_kernel_version("6.13"));
 }
 
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count) {
@@ -396,10 +408,7 @@ Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall c
     co_return WriteMatch{.kind = WriteKind::kOverwrite, .is_asynchronous = is_aio};
   }
   const auto reader = [=] { return inspect_write(call, write); };
-  QFS_CO_ASSIGN_OR_RETURN(const WriteMatch match, co_await read_writer_memory<WriteMatch>(
-                                                      inspector, call.thread_id, reader));
-  QFS_CO_RETURN_IF_ERROR(check_write_is_atomic(match, write));
-  co_return match;
+  co_return co_await read_writer_memory<WriteMatch>(inspector, call.thread_id, reader);
 }
 
 bool LastRead::record_request(uint64_t offset, uint64_t length) {
@@ -432,6 +441,32 @@ Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector,
   if (is_last_request) co_return CallData{write.data, write.data.size()};
   const auto reader = [=] { return read_matching_data(call, write, is_append, position); };
   co_return co_await read_writer_memory<std::optional<CallData>>(inspector, call.thread_id, reader);
+}
+
+Task<Result<CallData>> read_submitted_data(CallerInspector& inspector, SystemCall call,
+                                           TransferRequest write, WriteMatch match) {
+  const uint64_t length = write.data.size();
+  // A worker often starts after its entry has been reused. Each of its writes must be counted.
+  if (call.number != SYS_io_submit)
+    match.is_complete |= co_await inspector.read_max_write_length(call.thread_id) == length;
+  if (match.is_complete || !may_have_next_part(write, UIO_MAXIOV) ||
+      (match.min_remaining_length == length && match.call_length == length)) {
+    co_return CallData{write.data, length};
+  }
+  // By then the program may also have reused its array of buffers.
+  if (match.transfer && match.min_remaining_length <= kMaxWriteLength &&
+      !(match.transfer->is_vectored && call.number == SystemCall::kRingWorker)) {
+    const auto reader = [=] { return read_transfer_data(call, *match.transfer, write, 0); };
+    QFS_CO_ASSIGN_OR_RETURN(
+        std::optional<CallData> data,
+        co_await read_writer_memory<std::optional<CallData>>(inspector, call.thread_id, reader));
+    if (data) co_return std::move(*data);
+  }
+  co_return make_error(
+      ErrorCode::kNotSupported,
+      "the AIO or io_uring write may continue after {} bytes, and the rest cannot be read or "
+      "exceeds {} bytes",
+      length, kMaxWriteLength);
 }
 
 }  // namespace quorumfs

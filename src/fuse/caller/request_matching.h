@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "common/buffer.h"
-#include "fuse/caller/caller_inspector.h"
+#include "fuse/caller/call_transfers.h"
 
 namespace quorumfs {
 
@@ -17,6 +17,8 @@ struct TransferRequest {
   uint64_t offset = 0;
   // The descriptor's O_* flags.
   int file_flags = 0;
+  // See KernelSession::uses_async_dio().
+  bool uses_async_dio = false;
   // Empty in a read.
   Buffer data;
   // The kernel's size of the file can have been `offset`.
@@ -36,8 +38,8 @@ struct TransferRequest {
   uint64_t read_length = 0;
 };
 
-// Returns whether an AIO or io_uring call goes through fuse_direct_IO(), which sends all of its
-// parts at once, and does not advance the file offset.
+// Returns whether the kernel sends all parts of an AIO or io_uring call at once, and does not
+// advance the file offset. Otherwise the call's thread waits for each part.
 bool takes_asynchronous_path(const TransferRequest& request);
 // Returns whether the kernel can have split a call of `buffer_count` buffers after `write`.
 bool may_have_next_part(const TransferRequest& write, uint64_t buffer_count);
@@ -49,17 +51,21 @@ struct WriteMatch {
   WriteKind kind = WriteKind::kOverwrite;
   // The request is known to come from AIO or io_uring.
   bool is_asynchronous = false;
+  // It is known to be a whole call.
+  bool is_complete = false;
   // Of an append that the kernel may have split, if it is known.
   std::optional<uint64_t> call_length;
   // From the start of an asynchronous request to the end of its call, or 0 if that is unknown.
   uint64_t min_remaining_length = 0;
   // It may come from an unreadable entry of io_uring with offset -1.
   bool may_use_file_offset = false;
+  // Present if all matching transfers start with the request, and have the same buffers.
+  std::optional<Transfer> transfer;
 };
 
 // Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.
 // Errors: kNotSupported if an io_submit(2) has both kinds of write to the inode, for a write at a
-// file offset that io_uring does not advance, or for an asynchronous one that would tear.
+// file offset that io_uring does not advance.
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
                                         TransferRequest write);
 
@@ -93,5 +99,9 @@ struct CallData {
 Task<Result<std::optional<CallData>>> read_call_data(CallerInspector& inspector, SystemCall call,
                                                      TransferRequest write, bool is_append,
                                                      uint64_t position);
+// The same for the first request of an AIO or io_uring write whose thread waits for each part.
+// Errors: also kNotSupported if the call may have further parts, which cannot be read.
+Task<Result<CallData>> read_submitted_data(CallerInspector& inspector, SystemCall call,
+                                           TransferRequest write, WriteMatch match);
 
 }  // namespace quorumfs

@@ -51,6 +51,11 @@ std::vector<std::string> list_kernel_options(const MountOptions& options) {
   return kernel_options;
 }
 
+// Otherwise io_uring continues a short read at the same offset.
+bool advances_offset_without_async_dio() {
+  return has_kernel_version("7.3") && !get_kernel_release().starts_with("7.3.0-rc");
+}
+
 // From Linux 6.18, the kernel sends FUSE_SYNCFS to the mount of a block device. From 7.4, it offers
 // that to any mount by root. See journal/bugs/syncfs.md.
 std::optional<LoopDevice> create_device_for_syncfs(const MountOptions& options) {
@@ -129,6 +134,7 @@ Result<void> KernelSession::mount(const std::string& mount_point, const MountOpt
                                   std::function<void()> unmount_handler) {
   max_write_bytes_ = std::min<size_t>(max_page_count * getpagesize(), kMaxStripeLength);
   QFS_RETURN_IF_ERROR(create_session(options, operations, std::move(unmount_handler)));
+  uses_async_dio_ = options.uses_async_dio || !advances_offset_without_async_dio();
   covers_dead_mount_ = is_dead_mount(mount_point);
   const std::optional<LoopDevice> block_device = create_device_for_syncfs(options);
   if (covers_dead_mount_ || options.device_minor != 0 || block_device) {
@@ -153,6 +159,7 @@ Result<void> KernelSession::adopt_connection(const Descriptor& device, const Mou
   QFS_RETURN_IF_ERROR(open_connection(device));
   // libfuse handles no request before FUSE_INIT.
   const std::pair<uint32_t, uint32_t> flags = std::exchange(negotiated_flags_, {});
+  uses_async_dio_ = (flags.first & FUSE_ASYNC_DIO) != 0;
   dispatch_stored_request(init_request_);
   if (negotiated_flags_ == flags) return {};
   return make_error(
@@ -224,8 +231,8 @@ void KernelSession::negotiate_capabilities(void* session, fuse_conn_info* connec
   // O_TRUNC then becomes a setattr, which the kernel orders with page writes and appends.
   connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   // The thread that reads ahead into the page cache then waits, so that it can be inspected.
-  // FUSE_CAP_ASYNC_DIO must stay: without it, io_uring repeats a short read at the same offset.
   connection->want &= ~FUSE_CAP_ASYNC_READ;
+  if (!self.uses_async_dio_) connection->want &= ~FUSE_CAP_ASYNC_DIO;
   // Without a timeout the kernel would discard the attributes and look each entry up again.
   if (!self.uses_readdirplus_) connection->want &= ~FUSE_CAP_READDIRPLUS;
   connection->want &= ~FUSE_CAP_READDIRPLUS_AUTO;

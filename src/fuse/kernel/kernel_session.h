@@ -57,6 +57,8 @@ class KernelSession {
   bool may_invalidate_after_failed_lookup() const;
   // Returns whether the kernel permits MAP_SHARED on a file with FOPEN_DIRECT_IO.
   bool allows_shared_mappings() const;
+  // Returns whether the connection has FUSE_ASYNC_DIO.
+  bool uses_async_dio() const { return uses_async_dio_; }
   MountClone& get_clone() { return clone_; }
   void set_root_inode_id(InodeId inode_id) { identity_.root_inode_id = inode_id; }
   // Leaves further requests in the kernel's queue.
@@ -139,6 +141,7 @@ class KernelSession {
   MountClone clone_{loop_, identity_};
   bool covers_dead_mount_ = false;
   bool uses_readdirplus_ = false;
+  bool uses_async_dio_ = false;
   fuse_init_in kernel_offer_{};
   std::string init_request_;
   std::pair<uint32_t, uint32_t> negotiated_flags_;

@@ -3,14 +3,19 @@
 #include <sys/utsname.h>
 
 #include <cstring>
+#include <string>
 
 namespace quorumfs {
 
-// Returns whether the running kernel has at least `version`, such as "6.13".
-inline bool has_kernel_version(const char* version) {
+inline std::string get_kernel_release() {
   utsname system{};
   uname(&system);
-  return strverscmp(system.release, version) >= 0;
+  return system.release;
+}
+
+// Returns whether the running kernel has at least `version`, such as "6.13".
+inline bool has_kernel_version(const char* version) {
+  return strverscmp(get_kernel_release().c_str(), version) >= 0;
 }
 
 }  // namespace quorumfs

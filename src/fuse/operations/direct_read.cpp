@@ -5,17 +5,36 @@
 namespace quorumfs {
 namespace {
 
-// Returns whether the data needs MappedBufferWriter::copy_data().
-Task<Result<bool>> inspect_reader(MountContext& context, pid_t thread_id, TransferRequest read) {
+constexpr size_t kMaxShortReadCount = 4096;
+
+Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
+                                         TransferRequest read) {
   CallerInspector& inspector = context.caller_inspector;
   ReadingCall reader;
   if (context.session.allows_shared_mappings()) {
     reader = co_await inspector.inspect_reading_call(thread_id);
-  } else if (takes_asynchronous_path(read)) {
+  } else {
     reader.call = co_await inspector.read_system_call(thread_id);
   }
   QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(inspector, reader.call, read));
-  co_return reader.may_have_mapped_buffer;
+  co_return reader;
+}
+
+// io_uring continues a short read whose thread has waited for it. Data for the rest would be from a
+// later version of the file. After an error, that call returns the short count.
+Result<void> check_short_read(MountContext& context, const SystemCall& call,
+                              const TransferRequest& read) {
+  if (!call.is_running_io_uring() || takes_asynchronous_path(read)) return {};
+  auto& remainders = context.short_read_remainders;
+  const auto remainder = remainders.extract(call.thread_id);
+  if (read.data.empty()) return {};
+  if (remainder && remainder.mapped() == std::tuple(read.inode_id, read.offset, read.read_length))
+    return make_error(ErrorCode::kInterrupted, "the file has grown during the read");
+  if (read.data.size() == read.read_length) return {};
+  if (remainders.size() >= kMaxShortReadCount) remainders.erase(remainders.begin());
+  remainders[call.thread_id] = {read.inode_id, read.get_end_offset(),
+                                read.read_length - read.data.size()};
+  return {};
 }
 
 }  // namespace
@@ -30,13 +49,15 @@ KernelRequest::Handler reply_to_direct_read(KernelRequest& request, TransferRequ
   const pid_t thread_id = request.get_caller().pid;
   MappedBufferWriter buffer_writer(context.reading_threads, thread_id);
   co_await buffer_writer.wait_for_earlier_copy();
-  std::optional<Result<bool>> inspection;
+  read.uses_async_dio = context.session.uses_async_dio();
+  std::optional<Result<ReadingCall>> inspection;
   TaskScope scope(Runtime::get_current());
   scope.spawn(detail::store_result(inspect_reader(context, thread_id, read), inspection));
   QFS_CO_ASSIGN_OR_RETURN(read.data, co_await fetch);
   co_await scope.join();
-  QFS_CO_ASSIGN_OR_RETURN(const bool needs_copy, inspection.value_or(false));
-  if (needs_copy && !read.data.empty()) {
+  QFS_CO_ASSIGN_OR_RETURN(const ReadingCall reader, inspection.value_or(ReadingCall{}));
+  QFS_CO_RETURN_IF_ERROR(check_short_read(context, reader.call, read));
+  if (reader.may_have_mapped_buffer && !read.data.empty()) {
     QFS_CO_RETURN_IF_ERROR(co_await buffer_writer.copy_data(
         context.caller_inspector, context.session.get_identity().device_number, read));
   }

@@ -234,6 +234,9 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (match && !match->is_asynchronous) {
     QFS_CO_ASSIGN_OR_RETURN(call_data, co_await read_call_data(context.caller_inspector, call,
                                                                transfer, !is_overwrite, position));
+  } else if (match && !takes_asynchronous_path(transfer)) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        call_data, co_await read_submitted_data(context.caller_inspector, call, transfer, *match));
   }
   if (call_data) {
     write.data = call_data->data;
@@ -297,6 +300,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
       .inode_id = node->handle.inode_id,
       .offset = write.offset,
       .file_flags = file_flags,
+      .uses_async_dio = context.session.uses_async_dio(),
       .data = write.data,
       .is_at_possible_size = sizes.has_size(write.offset),
       .may_be_within_size = write.offset + write.data.size() <= sizes.get_max_size()};

@@ -97,6 +97,7 @@ Result<void> Predecessor::read_state(const MountStateHeader& own_header) {
 Result<void> Predecessor::check_options(const MountOptions& options) const {
   if (get_kernel_option_set(options) == get_kernel_option_set(options_) &&
       options.attribute_timeout == options_.attribute_timeout &&
+      options.uses_async_dio == options_.uses_async_dio &&
       options.device_minor == options_.device_minor) {
     return {};
   }

@@ -136,6 +136,11 @@ def has_kernel_version(major: int, minor: int) -> bool:
     return tuple(map(int, os.uname().release.split(".")[:2])) >= (major, minor)
 
 
+def has_waiting_asynchronous_io() -> bool:
+    """Returns whether AIO and io_uring calls wait in their submission without -o async_dio."""
+    return has_kernel_version(7, 3) and not os.uname().release.startswith("7.3.0-rc")
+
+
 @contextlib.contextmanager
 def add_status_flags(descriptor: int, flags: int) -> Iterator[None]:
     old_flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)

@@ -1,4 +1,4 @@
-"""AIO and io_uring calls whose requests look like those of other calls."""
+"""AIO and io_uring calls whose requests look like those of other calls, with FUSE_ASYNC_DIO."""
 
 import contextlib
 import ctypes
@@ -7,6 +7,7 @@ import os
 import random
 import select
 import signal
+import socket
 import struct
 import threading
 import time
@@ -29,6 +30,11 @@ IO_URING_REGISTER, IORING_REGISTER_FILES, IOSQE_FIXED_FILE = 427, 2, 1
 requires_noappend = pytest.mark.skipif(
     not system_calls.has_kernel_version(6, 9), reason="RWF_NOAPPEND needs Linux 6.9"
 )
+
+
+@pytest.fixture
+def shared_cluster(async_dio_cluster):
+    return async_dio_cluster
 
 
 @pytest.fixture
@@ -99,8 +105,8 @@ def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_clust
     assert paths[1].read_bytes() == b"HH23"
 
 
-@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
-def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
+def append_beside_stat_calls(paths, flags, duration_seconds):
+    """Check that AIO appends overwrite nothing, and return how many were refused."""
     remote_count = FORK_CONTEXT.Value("i")
     with open_descriptor(paths[0], os.O_WRONLY if flags else APPEND_FLAGS) as first, \
             open_descriptor(paths[1], APPEND_FLAGS) as second:
@@ -111,7 +117,7 @@ def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
         results = Counter([system_calls.write_with_aio(first, b"l", 0, flags)])
         with repeat_in_background(append_remotely), \
                 repeat_in_background(lambda: os.fstat(first), 2):
-            end_time = time.monotonic() + 15
+            end_time = time.monotonic() + duration_seconds
             while time.monotonic() < end_time:
                 time.sleep(random.uniform(0, 0.0015))
                 results.update(system_calls.submit_aio_writes(first, [(b"l", 0, flags)]))
@@ -119,6 +125,13 @@ def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
     assert results[-errno.EOPNOTSUPP] <= 1 + results[1] // 20
     contents = paths[1].read_bytes()
     assert (contents.count(b"l"), contents.count(b"r")) == (results[1], remote_count.value)
+    return results[-errno.EOPNOTSUPP]
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="refused-aio-overwrite")
+@pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
+def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
+    check_known_issue(append_beside_stat_calls(paths, flags, 15) == 0, "an append was refused")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the request equals that of an append")
@@ -156,7 +169,7 @@ def test_aio_overwrite_at_the_size_before_a_truncation_succeeds(shared_cluster, 
 def test_append_follows_an_aio_overwrite_that_a_truncation_has_overtaken(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2)
     requests = [(ctypes.create_string_buffer(b"aio", 3), 1, 0)]
-    with mount_directory(cluster, Path("file"), "hard") as path, \
+    with mount_directory(cluster, Path("file"), "hard,async_dio") as path, \
             open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
         os.write(descriptor, b"....")
         # The metadata keeps its majority, but no data can be stored.
@@ -387,6 +400,30 @@ def test_read_of_a_registered_file_at_the_file_offset_is_refused(paths, length, 
 
 
 @requires_io_uring
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls")
+def test_read_whose_entry_is_reused_succeeds_beside_a_registered_socket(shared_cluster, paths):
+    paths[1].write_bytes(b"0123")
+    ring, buffer = system_calls._Ring(), ctypes.create_string_buffer(4)
+    receiver, sender = socket.socketpair()
+    with receiver, sender, open_descriptor(paths[0], os.O_RDONLY) as file:
+        descriptor = ctypes.c_int(receiver.fileno())
+        system_calls._call_kernel(IO_URING_REGISTER, ring._descriptor, IORING_REGISTER_FILES,
+                                  ctypes.addressof(descriptor), 1)
+        ring.submit_entry(struct.pack("BB6xqQI36x", system_calls._IORING_OP_READ, IOSQE_FIXED_FILE,
+                                      -1, ctypes.addressof(buffer), len(buffer)))
+        try:
+            issue_before_inspection(
+                shared_cluster, file, 0, 0, clear_entry, b"....", system_calls._IORING_OP_READ)
+        except OSError as error:
+            check_known_issue(error.errno != errno.EOPNOTSUPP, "the read at offset 0 was refused")
+            raise
+        finally:
+            sender.send(b"done")
+            ring.wait_for_result()
+            clear_entry(ring)
+
+
+@requires_io_uring
 def test_split_io_uring_read_at_the_file_offset_is_refused(paths):
     length = 5 << 20
     os.truncate(paths[1], 2 * length)
@@ -551,7 +588,7 @@ def test_finished_entry_does_not_hide_a_later_one(paths, opcode, ring_count):
 
 
 def test_execve_with_a_write_in_progress_does_not_block_the_mount(start_cluster):
-    cluster = start_cluster(node_count=14)
+    cluster = start_cluster(node_count=14, arguments=["--mount-options", "async_dio"])
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"old")
     mount_pid = cluster.get_pid(0, role="client")

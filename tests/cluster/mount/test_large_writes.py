@@ -17,13 +17,26 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import detach_unless_root, kill_process, wait_until
-from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
+from mount_support import add_mount, join_processes, open_descriptor, start_process
 from mount_variants import mount_directory
 from test_asynchronous_io import clear_entry, issue_before_inspection, pause_mount_briefly
 from test_system_calls import ASYNCHRONOUS_WRITES, requires_io_uring
 
 LENGTH = (4 << 20) + 100
 CREATE_FLAGS = os.O_RDWR | os.O_CREAT
+
+requires_async_dio = pytest.mark.parametrize("uses_async_dio", [True], ids=["async_dio"])
+in_both_modes = pytest.mark.parametrize("uses_async_dio", [False, True], ids=["rw", "async_dio"])
+
+
+@pytest.fixture
+def uses_async_dio():
+    return False
+
+
+@pytest.fixture
+def shared_cluster(request, shared_cluster, uses_async_dio):
+    return request.getfixturevalue("async_dio_cluster") if uses_async_dio else shared_cluster
 
 
 def count_torn_files(directories, write, length, flags):
@@ -53,6 +66,7 @@ def write_small_buffers(descriptor, data, _):
     return os.writev(descriptor, [data[begin:begin + 10] for begin in range(0, len(data), 10)])
 
 
+@in_both_modes
 @pytest.mark.parametrize("write, length, flags", [
     (os.pwrite, LENGTH, 0),
     (lambda descriptor, data, _: os.write(descriptor, data), LENGTH, 0),
@@ -116,6 +130,7 @@ def block_submission(cluster, directory, submit, flags):
         write.exception(60)
 
 
+@in_both_modes
 @pytest.mark.parametrize("submit, flags", [
     (submit_with_aio, 0), (submit_with_aio, os.O_APPEND),
     pytest.param(submit_with_io_uring, os.O_DIRECT, marks=requires_io_uring),
@@ -131,6 +146,7 @@ def test_write_whose_submission_waits_is_not_torn(
 
 
 @requires_io_uring
+@requires_async_dio
 @pytest.mark.parametrize("is_vectored", [False, True])
 def test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn(
     shared_cluster, shared_directories, is_vectored
@@ -155,7 +171,10 @@ def test_waiting_io_uring_write_whose_entry_is_reused_is_not_torn(
     assert remote_path.read_bytes().count(b"b") == write.result() == expected_length
 
 
-def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, shared_directories):
+@pytest.mark.parametrize("options", ["hard", "hard,async_dio"])
+def test_split_writes_of_many_threads_do_not_block_each_other(
+    shared_cluster, shared_directories, options
+):
     thread_count, buffer_count, pwritev_opcode = 600, 1024, 8
     byte = ctypes.create_string_buffer(b"b")
     buffers = (ctypes.c_size_t * 2 * buffer_count)(*[(ctypes.addressof(byte), 1)] * buffer_count)
@@ -169,7 +188,7 @@ def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, sh
             return system_calls.run_aio(pwritev_opcode, descriptor, requests)
 
     (shared_directories[1] / "file").write_bytes(bytes(thread_count * buffer_count))
-    with add_mount(shared_cluster, "-o", "hard") as (mount_point, pid), \
+    with add_mount(shared_cluster, "-o", options) as (mount_point, pid), \
             ThreadPoolExecutor(thread_count) as executor:
         path = mount_point / shared_directories[0].name / "file"
         results = executor.map(write_buffers, range(thread_count))
@@ -180,6 +199,7 @@ def test_split_writes_of_many_threads_do_not_block_each_other(shared_cluster, sh
         assert list(results) == [[buffer_count]] * thread_count
 
 
+@requires_async_dio
 def test_adjacent_aio_writes_above_the_atomic_limit_are_refused(shared_cluster, shared_directories):
     length = 22 << 20
     buffer = ctypes.create_string_buffer(b"b" * length, length)
@@ -193,24 +213,12 @@ def test_adjacent_aio_writes_above_the_atomic_limit_are_refused(shared_cluster, 
 
 
 def test_write_whose_submission_times_out_applies_nothing(shared_cluster, shared_directories):
-    with mount_directory(shared_cluster, shared_directories[0], "hard") as directory, \
+    with mount_directory(shared_cluster, shared_directories[0], "hard,async_dio") as directory, \
             block_submission(shared_cluster, directory, submit_with_aio, 0) as write:
         log_path = shared_cluster.directory / "log" / f"{directory.parent.name}.log"
         wait_until(lambda: "has submitted only" in log_path.read_text(), 30)
     assert write.exception().errno == errno.EIO
     assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
-
-
-@requires_io_uring
-def test_split_io_uring_write_needs_o_direct_on_an_old_kernel(shared_cluster, shared_directories):
-    prefix = ["setarch", "--uname-2.6"]
-    with mount_directory(shared_cluster, shared_directories[0], "rw", prefix) as directory, \
-            open_descriptor(directory / "file", CREATE_FLAGS) as descriptor:
-        with expect_errno(errno.EOPNOTSUPP):
-            submit_with_io_uring(descriptor, ctypes.create_string_buffer(LENGTH))
-        assert os.fstat(descriptor).st_size == 0
-        assert submit_with_io_uring(descriptor, ctypes.create_string_buffer(1_044_480)) == 1_044_480
-        assert system_calls.write_with_io_uring(descriptor, bytes(LENGTH), 0) == LENGTH
 
 
 def test_repeated_call_with_the_same_arguments_is_written_again(shared_directories):

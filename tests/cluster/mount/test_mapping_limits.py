@@ -53,7 +53,7 @@ def test_asynchronous_read_into_a_mapping_is_stored(shared_cluster, shared_direc
     barrier = FORK_CONTEXT.Barrier(2)
     (shared_directories[0] / "source").write_bytes(b"new")
     (target_path := shared_directories[0] / "target").write_bytes(b"old")
-    with add_mount(shared_cluster) as (mount_point, pid):
+    with add_mount(shared_cluster, "-o", "async_dio") as (mount_point, pid):
         directory = mount_point / shared_directories[0].name
         with map_file(directory / "target") as (target, mapping), \
                 open_descriptor(directory / "source", os.O_RDONLY) as source:

@@ -1,0 +1,32 @@
+# io_uring calls at the file offset overwrote and repeated data, and a vector tore
+
+**Found by** models testing the mount. [Earlier fixes](io-uring-vectors-and-first-reads.md) refused every such call that they could recognize.
+
+**How it showed.** A write at offset -1 whose entry was replaced by a matching one was overwritten by the next. A read whose entry was reused left the offset unchanged. Up to Linux 6.12, a vector with a reused entry could tear.
+
+**Cause.** With `FUSE_ASYNC_DIO`, `fuse_direct_IO` does not advance `ki_pos`, and a request does not name its entry.
+
+**Fix.** From Linux 7.3, the mount clears that flag, so every AIO and io_uring call waits for its requests, and offset -1 works. Measured with a file system of 15 lines on 7.3.0:
+
+| | With the flag | Without |
+|---|---|---|
+| File offset after four calls of 2 bytes at -1 | 0 | 8 |
+| io_uring read of 4 MiB from 3 MiB | 3 MiB | 3 MiB |
+| Requests of a read of 4,096 bytes that returns 100, below the kernel's size | 1 | 2 |
+
+A split write then arrives part by part, like a synchronous one. The mount reads the rest from its control block or entry, and commits all of it with the first request. If that entry is unreadable or ambiguous, it refuses the write.
+The same code serves calls without `O_DIRECT` up to 6.12, which ends the torn vector there, and admits large writes that were refused.
+
+Two faults of the plain change were found before it landed:
+
+- Any request of 256 bytes can be the first part of a vector, and a busy ring has usually reused the entry by the time a worker runs. Refusing those would fail ordinary programs.
+  `fuse_direct_write_iter` adds the whole call to the thread's `write_bytes` first, so a request that equals the growth of that counter is complete.
+- io_uring continues a short read, as the table's last row shows, and would join two versions of the file. The mount fails that second request with `EINTR`, and the call returns the short count.
+
+**Cost.** A thread has one request in progress, which made deep queues of small reads [30 times slower](../decisions/mount-caller-rules.md). `-o async_dio` restores the flag. Writes of over 64 MiB are refused, as are large or vectored writes by a worker whose entry is gone.
+A mount without the flag cannot be taken over by 0.6.0.
+
+**Still open** with the flag: before 7.3, with `-o async_dio`, and after the takeover of a mount of 0.6.0. In 6.12.124, `fuse_direct_IO` does not advance `ki_pos` without the flag either, so `__io_read` would repeat every short read at the same offset.
+That is why the inspection of rings and the gathering of parts could not be deleted. The commit that changed this was not found, so release candidates of 7.3 keep the flag.
+
+**Tests.** `tests/cluster/mount/test_waiting_asynchronous_io.py`. `test_asynchronous_io.py` now mounts with `async_dio`.
