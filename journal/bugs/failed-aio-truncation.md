@@ -16,6 +16,7 @@ Inspecting the caller of the SETATTR was not built: it does not work across PID 
 **Cost.** Two more requests between kernel and mount per truncation or `chown` of an open file. `fallocate` and `copy_file_range` remove the attribute too and then send an empty SETATTR,
 which is one more commit. The mount avoids that for callers that it can inspect.
 
-**What remains.** A thread with `CAP_SETFCAP` that itself tries to remove the attribute, and whose next change of that file is an AIO write from unmapped memory.
+**A program's own removal.** A thread with `CAP_SETFCAP` could remove the attribute itself, and its next AIO write from unmapped memory then truncated the file. A model found that by reading, and a test reproduced it.
+Every caller is now inspectable, so the mount reads the system call of each removal, and ignores those of `removexattr`. That costs one read of `/proc` per truncation of an open file.
 
-**Test.** `test_failed_write_after_a_capability_query_truncates_nothing` in `tests/cluster/test_asynchronous_io.py`.
+**Tests.** `test_failed_write_after_a_capability_query_truncates_nothing` and `test_failed_write_after_a_capability_removal_truncates_nothing` in `tests/cluster/mount/test_asynchronous_io.py`.

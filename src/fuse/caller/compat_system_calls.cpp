@@ -51,6 +51,7 @@ SystemCall translate_32_bit_call(SystemCall call) {
                                             {233, SYS_llistxattr},
                                             {235, SYS_removexattr},
                                             {236, SYS_lremovexattr},
+                                            {237, SYS_fremovexattr},
                                             {239, SYS_sendfile},
                                             {247, SYS_io_getevents},
                                             {248, SYS_io_submit},

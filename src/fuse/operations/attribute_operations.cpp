@@ -361,17 +361,28 @@ void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, c
                                               flags);
 }
 
+KernelRequest::Handler remove_capability(KernelRequest& request, fuse_ino_t node_id) {
+  // That of Linux 6.13.
+  constexpr long kRemovexattratNumber = 466;
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  const pid_t thread_id = request.get_caller().pid;
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  // No truncation follows a program's own removal.
+  if (call.number != SYS_removexattr && call.number != SYS_lremovexattr &&
+      call.number != SYS_fremovexattr && call.number != kRemovexattratNumber) {
+    node->writes.truncation_filter.record_capability_removal(thread_id);
+  }
+  // The kernel ignores this error of its own removal.
+  fuse_reply_err(request.get_raw_request(), EOPNOTSUPP);
+  co_return Result<void>{};
+}
+
 void handle_removexattr(fuse_req_t request, fuse_ino_t node_id, const char* name) {
   if (KernelSession::get_context(request).attribute_refresher.answer_own_request(request, ""))
     return;
-  if (name == kCapabilityAttributeName) {
-    KernelSession::get_context(request)
-        .nodes.get_node(node_id)
-        ->writes.truncation_filter.record_capability_removal(fuse_req_ctx(request)->pid);
-    // The kernel ignores this error of its own removal.
-    fuse_reply_err(request, EOPNOTSUPP);
-    return;
-  }
+  if (name == kCapabilityAttributeName)
+    return dispatch_request<remove_capability>(request, node_id);
   dispatch_request<change_extended_attribute>(request, node_id, name, std::nullopt, XATTR_REPLACE);
 }
 

@@ -64,6 +64,20 @@ def test_failed_write_after_a_capability_query_truncates_nothing(paths):
         assert paths[1].read_bytes() == b"sec\0"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="the removal needs CAP_SETFCAP")
+def test_failed_write_after_a_capability_removal_truncates_nothing(paths):
+    unmapped_buffer = (ctypes.c_char * 10).from_address(8)
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_TRUNC) as descriptor:
+        with expect_errno(errno.EOPNOTSUPP):
+            os.removexattr(descriptor, "security.capability")
+        paths[1].write_bytes(b"second")
+        results = system_calls.run_aio(
+            system_calls.IOCB_CMD_PWRITE, descriptor, [(unmapped_buffer, 0, 0)]
+        )
+        assert results == [-errno.EFAULT]
+    assert paths[1].read_bytes() == b"second"
+
+
 def test_ftruncate_succeeds_beside_an_overwrite_of_its_thread(paths):
     paths[1].write_bytes(b"old")
     requests = [(ctypes.create_string_buffer(b"new", 3), 0, 0)]
