@@ -10,6 +10,7 @@
 #include "metadata/snapshots/snapshot_service.h"
 #include "metadata/volumes/volume_service.h"
 #include "protocol/claim_timing.h"
+#include "protocol/gateway_locks.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -68,15 +69,15 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   if (usage_aggregator_) tasks.spawn(usage_aggregator_->run_background_work());
   tasks.spawn(delete_unclaimed_files());
   tasks.spawn(maintain_snapshots(partition_));
-  // A pause of the holder can begin just before a renewal is due.
   const Duration lock_timeout = context_.options.lock_timeout;
   tasks.spawn(expire_holders(
       "file locks", [this]() -> auto& { return partition_.get_tables().file_locks.get_holders(); },
-      lock_timers_, lock_timeout + lock_timeout / kLockRenewalsPerTimeout,
+      lock_timers_, std::bind_front(&PartitionLeader::has_lock_expired, this),
       &proto::PartitionCommand::set_release_locks_client_id));
   tasks.spawn(expire_holders(
       "claims", [this]() -> auto& { return partition_.get_tables().claims.get_holders(); },
-      claim_timers_, kClaimTimeout, &proto::PartitionCommand::set_release_claims_holder_id));
+      claim_timers_, [this](uint64_t id) { return claim_timers_.is_expired(id, kClaimTimeout); },
+      &proto::PartitionCommand::set_release_claims_holder_id));
   tasks.spawn(record_silent_holders());
   tasks.spawn(sessions_.expire_sessions(
       std::bind_front(&FileWatchTable::reset_registration, &file_watch_table_),
@@ -111,9 +112,20 @@ Task<void> PartitionLeader::collect_garbage() {
   }
 }
 
+bool PartitionLeader::has_lock_expired(uint64_t client_id) const {
+  // A pause of the holder can begin just before a renewal is due.
+  const Duration timeout = context_.options.lock_timeout;
+  if (!lock_timers_.is_expired(client_id, timeout + timeout / kLockRenewalsPerTimeout))
+    return false;
+  const PartitionTables& tables = partition_.get_tables();
+  return !tables.has_feature(kCorrectionsFeature) || !tables.file_locks.is_gateway(client_id) ||
+         lock_timers_.is_expired(client_id, kGatewayLockTimeout);
+}
+
 template <typename GetHolders>
 Task<void> PartitionLeader::expire_holders(
-    std::string_view resource_name, GetHolders get_holders, HolderTimers& timers, Duration timeout,
+    std::string_view resource_name, GetHolders get_holders, HolderTimers& timers,
+    std::function<bool(uint64_t)> has_expired,
     void (proto::PartitionCommand::*set_release_command)(uint64_t)) {
   while (true) {
     const TimePoint sleep_start_time = runtime_.get_time();
@@ -123,7 +135,7 @@ Task<void> PartitionLeader::expire_holders(
     if (now - sleep_start_time > 2 * kExpiryInterval) timers.restart_timers();
     timers.advance_timers(get_holders(), now);
     const auto is_expired = [&](uint64_t holder_id) {
-      return get_holders().contains(holder_id) && timers.is_expired(holder_id, timeout);
+      return get_holders().contains(holder_id) && has_expired(holder_id);
     };
     std::vector<uint64_t> expired_ids;
     for (const auto& [holder_id, holder] : get_holders()) {

@@ -42,11 +42,12 @@ class PartitionLeader {
 
  private:
   Task<void> collect_garbage();
-  // Releases each key of the map `get_holders()` that has not been renewed for `timeout`, with the
-  // command that `set_release_command` selects.
+  bool has_lock_expired(uint64_t client_id) const;
+  // Releases each key of the map `get_holders()` once `has_expired` holds for it, with the command
+  // that `set_release_command` selects.
   template <typename GetHolders>
   Task<void> expire_holders(std::string_view resource_name, GetHolders get_holders,
-                            HolderTimers& timers, Duration timeout,
+                            HolderTimers& timers, std::function<bool(uint64_t)> has_expired,
                             void (proto::PartitionCommand::*set_release_command)(uint64_t));
   Task<void> record_silent_holders();
   Task<void> delete_unclaimed_files();

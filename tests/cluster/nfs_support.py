@@ -8,6 +8,7 @@ import random
 import re
 import shutil
 import subprocess
+import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -44,6 +45,13 @@ def run_gateway(mount_point, client_pid, directory):
         finally:
             gateway.kill()
             print(log_path.read_text())
+
+
+def run_as_server(directory, program, *arguments):
+    """Return the output of a Python program that a mount takes for Ganesha."""
+    executable = shutil.copy(sys.executable, directory / "ganesha.nfsd")
+    return subprocess.run([executable, "-c", program, *arguments], stdout=subprocess.PIPE,
+                          text=True, check=True, timeout=60).stdout
 
 
 class NfsClient:

@@ -2,12 +2,14 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <string>
 #include <tuple>
 #include <utility>
 
+#include "common/checksum.h"
 #include "common/ids.h"
 #include "common/result.h"
 
@@ -31,11 +33,23 @@ class DirectoryOffsetTable {
     return (first_index_ + entries_.size() - 1) % kOffsetCount + 1;
   }
 
+  // Adds a checksum of the name to `offset`, by which another mount can find the entry. Only a
+  // 64-bit program accepts the result.
+  static off_t make_portable_offset(off_t offset, std::string_view name) {
+    return offset | get_name_bits(name);
+  }
+  static bool is_portable_offset(uint64_t offset) { return offset > kOffsetMask; }
+  static bool has_name_bits(uint64_t offset, std::string_view name) {
+    return std::cmp_equal(offset & ~kOffsetMask, get_name_bits(name));
+  }
+
   // Errors: kInvalidArgument.
   Result<std::string> find_name(InodeId directory_id, uint64_t offset) const {
-    const uint64_t index = (offset - 1 + kOffsetCount - first_index_) % kOffsetCount;
-    if (offset <= kOffsetCount && index < entries_.size() &&
-        entries_[index].first == directory_id) {
+    const uint64_t index =
+        ((offset & kOffsetMask) - 1 + kOffsetCount - first_index_) % kOffsetCount;
+    if ((offset & kOffsetMask) <= kOffsetCount && index < entries_.size() &&
+        entries_[index].first == directory_id &&
+        (!is_portable_offset(offset) || has_name_bits(offset, entries_[index].second))) {
       return entries_[index].second;
     }
     return make_error(ErrorCode::kInvalidArgument,
@@ -47,7 +61,12 @@ class DirectoryOffsetTable {
  private:
   // A 32-bit program gets EOVERFLOW for a higher offset.
   static constexpr uint64_t kOffsetCount = INT32_MAX - 1;
+  static constexpr uint64_t kOffsetMask = INT32_MAX;
   static constexpr size_t kMaxEntryCount = 1 << 18;
+
+  static off_t get_name_bits(std::string_view name) {
+    return off_t{std::max(compute_crc32c(name), 1U)} << 31;
+  }
 
   uint64_t first_index_;
   std::deque<std::pair<InodeId, std::string>> entries_;

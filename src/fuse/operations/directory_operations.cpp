@@ -21,22 +21,47 @@ void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   fuse_reply_err(request, 0);
 }
 
+// For an offset of another gateway. Errors: kInvalidArgument unless exactly one entry matches.
+Task<Result<std::string>> search_for_name(Client& client, InodeId directory_id, off_t offset) {
+  std::vector<std::string> names;
+  for (const char* name : {".", ".."}) {
+    if (DirectoryOffsetTable::has_name_bits(offset, name)) names.emplace_back(name);
+  }
+  for (std::string last_name;;) {
+    QFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                            co_await client.read_directory(directory_id, last_name));
+    for (const DirectoryEntry& entry : page.entries) {
+      if (DirectoryOffsetTable::has_name_bits(offset, entry.name)) names.push_back(entry.name);
+    }
+    if (!page.has_more || page.entries.empty()) break;
+    last_name = page.entries.back().name;
+  }
+  if (names.size() == 1) co_return names.front();
+  co_return make_error(ErrorCode::kInvalidArgument,
+                       "offset={} matches {} entries of directory_id={}", offset, names.size(),
+                       directory_id);
+}
+
 // Returns the index of the entry at `offset`. Offset 0 starts a new listing.
-Result<size_t> seek_to_offset(const MountContext& context, InodeId directory_id,
-                              OpenDirectory& directory, off_t offset) {
+Task<Result<size_t>> seek_to_offset(const MountContext& context, InodeId directory_id,
+                                    OpenDirectory& directory, off_t offset) {
   if (const auto found = directory.next_indexes_by_offset.find(offset);
       found != directory.next_indexes_by_offset.end()) {
-    return found->second;
+    co_return found->second;
   }
   if (offset == 0) {
     directory = {};
-    return size_t{0};
+    co_return size_t{0};
   }
-  QFS_ASSIGN_OR_RETURN(std::string name, context.directory_offsets.find_name(directory_id, offset));
+  Result<std::string> found_name = context.directory_offsets.find_name(directory_id, offset);
+  if (!found_name && DirectoryOffsetTable::is_portable_offset(offset) &&
+      context.nfs_gateway.is_active())
+    found_name = co_await search_for_name(context.client, directory_id, offset);
+  QFS_CO_ASSIGN_OR_RETURN(std::string name, std::move(found_name));
   directory = {};
-  if (name == "..") return size_t{2};
+  if (name == "..") co_return size_t{2};
   if (name != ".") directory.entries.push_back({std::move(name)});
-  return size_t{1};
+  co_return size_t{1};
 }
 
 // Loads pages until one holds the entry at `index` or is the last.
@@ -46,6 +71,8 @@ Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
   std::vector<OpenDirectory::Entry>& entries = directory.entries;
   const auto add_entry = [&](OpenDirectory::Entry entry) {
     entry.offset = context.directory_offsets.add_entry(directory_id, entry.name);
+    if (directory.server_thread_and_node_ids)
+      entry.offset = DirectoryOffsetTable::make_portable_offset(entry.offset, entry.name);
     directory.next_indexes_by_offset[entry.offset] = entries.size() + 1;
     entries.push_back(std::move(entry));
   };
@@ -110,7 +137,8 @@ KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id
   MountContext& context = request.get_context();
   const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
   const InodeId directory_id = context.nodes.get_inode_id(node_id);
-  QFS_CO_ASSIGN_OR_RETURN(size_t index, seek_to_offset(context, directory_id, *directory, offset));
+  QFS_CO_ASSIGN_OR_RETURN(size_t index,
+                          co_await seek_to_offset(context, directory_id, *directory, offset));
   // The client may have evicted the flag, and would then take an unpublished directory for empty.
   find_published_tree_cache(context, *context.nodes.get_node(node_id));
   const pid_t thread_id = request.get_caller().pid;

@@ -9,6 +9,7 @@
 #include "fuse/caller/thread_files.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
+#include "protocol/gateway_locks.h"
 
 namespace quorumfs {
 namespace {
@@ -34,7 +35,7 @@ struct flock to_flock(const FileLock& lock) {
   result.l_whence = SEEK_SET;
   result.l_start = lock.begin;
   result.l_len = lock.end > INT64_MAX ? 0 : lock.end - lock.begin;
-  result.l_pid = lock.process_id;
+  result.l_pid = (lock.process_id & kGatewayProcessFlag) != 0 ? 0 : lock.process_id;
   return result;
 }
 
@@ -137,9 +138,13 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   }
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
   // Ganesha holds the locks of all workstations, so the loss of one fences only its own file.
-  lock.process_session_id = context.nfs_gateway.is_server_thread(request.get_caller().pid)
-                                ? kNoProcessSessionId
-                                : get_process_session_id(request.get_caller().pid);
+  if (context.nfs_gateway.is_server_thread(request.get_caller().pid)) {
+    lock.process_session_id = kNoProcessSessionId;
+    if (context.options.device_minor != 0)
+      lock.process_id = kGatewayProcessFlag | context.options.device_minor;
+  } else {
+    lock.process_session_id = get_process_session_id(request.get_caller().pid);
+  }
   if (lock.type == LockType::kExclusive) {
     // In `(flock 9; command) 9>file`, the command is a child of the opener.
     for (const pid_t thread_id :

@@ -21,7 +21,9 @@ Result<proto::MutationResponse> apply_lock(const Mutation& mutation, InodeUpdate
   }
   proto::FileLock lock = request.lock();
   lock.set_client_id(mutation.request.session().client_id());
-  QFS_RETURN_IF_ERROR(inode.get_tables().file_locks.set_lock(inode.change_internal_state(), lock));
+  PartitionTables& tables = inode.get_tables();
+  QFS_RETURN_IF_ERROR(tables.file_locks.set_lock(inode.change_internal_state(), lock,
+                                                 tables.header.silent_holders()));
   return {};
 }
 

@@ -5,11 +5,14 @@
 #include <vector>
 
 #include "metadata/state/keys.h"
+#include "protocol/gateway_locks.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr int kMinCachedListLength = 16;
+// Other programs on a gateway can lock a few files too.
+constexpr size_t kMaxExaminedInodeCount = 64;
 
 bool has_same_owner(const proto::FileLock& left, const proto::FileLock& right) {
   return left.client_id() == right.client_id() && left.owner() == right.owner() &&
@@ -46,6 +49,18 @@ proto::FileLockList overlay_lock(const proto::FileLockList& list, const proto::F
   }
   if (lock.type() != proto::LOCK_TYPE_UNLOCKED) *new_list.add_locks() = merged;
   return new_list;
+}
+
+// Before version 3, there are no `silent_holders`.
+bool may_reclaim_lock(const proto::FileLock& lock, const proto::FileLock& conflict,
+                      const proto::SilentHolders& silent_holders) {
+  const auto is_failed_holder = [&](const proto::SilentHolder& holder) {
+    return holder.holder_id() == conflict.client_id() &&
+           holder.silence_ms() * 1ms > kGatewayFailureTimeout;
+  };
+  return (lock.process_id() & kGatewayProcessFlag) != 0 &&
+         lock.process_id() == conflict.process_id() &&
+         std::ranges::any_of(silent_holders.lock_holders(), is_failed_holder);
 }
 
 std::set<uint64_t> list_clients(const proto::FileLockList& list) {
@@ -127,15 +142,35 @@ bool FileLockTable::has_lock(uint64_t client_id,
   });
 }
 
-Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::FileLock& lock) {
+bool FileLockTable::is_gateway(uint64_t client_id) const {
+  const std::vector<InodeId> inode_ids = list_locked_inodes(client_id, kMaxExaminedInodeCount);
+  return std::ranges::any_of(inode_ids, [&](InodeId inode_id) {
+    const proto::FileLockList list = load_locks(inode_id);
+    return std::ranges::any_of(list.locks(), [&](const proto::FileLock& lock) {
+      return lock.client_id() == client_id && (lock.process_id() & kGatewayProcessFlag) != 0;
+    });
+  });
+}
+
+Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::FileLock& lock,
+                                     const proto::SilentHolders& silent_holders) {
   if (lock.type() == proto::LOCK_TYPE_UNLOCKED && !inode.has_file_locks()) return {};
   const InodeId inode_id = inode.attributes().inode_id();
   const proto::FileLockList old_list = load_locks(inode_id);
-  if (const std::optional<proto::FileLock> conflict = find_conflict_in(old_list, lock)) {
-    return make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by client_id={:x}", inode_id,
-                      conflict->client_id());
+  proto::FileLockList new_list = old_list;
+  while (const std::optional<proto::FileLock> conflict = find_conflict_in(new_list, lock)) {
+    if (!may_reclaim_lock(lock, *conflict, silent_holders)) {
+      return make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by client_id={:x}", inode_id,
+                        conflict->client_id());
+    }
+    // An owner that keeps any range is not fenced.
+    proto::FileLock release = *conflict;
+    release.set_type(proto::LOCK_TYPE_UNLOCKED);
+    release.set_begin(0);
+    release.set_end(UINT64_MAX);
+    new_list = overlay_lock(new_list, release);
   }
-  const proto::FileLockList new_list = overlay_lock(old_list, lock);
+  new_list = overlay_lock(new_list, lock);
   if (new_list.locks_size() > kMaxLocksPerInode) {
     return make_error(ErrorCode::kTooManyLocks, "inode_id={} has {} locks", inode_id,
                       kMaxLocksPerInode);

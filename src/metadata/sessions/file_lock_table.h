@@ -26,8 +26,13 @@ class FileLockTable {
   // Returns the `limit` lowest ids of the inodes on which the client holds locks.
   std::vector<InodeId> list_locked_inodes(uint64_t client_id, size_t limit) const;
 
-  // Replaces the owner's locks in the range of `lock`. Errors: kWouldBlock, kTooManyLocks.
-  Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock);
+  // Returns whether the client holds locks for NFS workstations. See protocol/gateway_locks.h.
+  bool is_gateway(uint64_t client_id) const;
+
+  // Replaces the owner's locks in the range of `lock`, and those of a failed gateway that it
+  // reclaims. Errors: kWouldBlock, kTooManyLocks.
+  Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock,
+                        const proto::SilentHolders& silent_holders);
   void release_inode_locks(proto::InodeRecord& inode);
   void release_client_locks(proto::InodeRecord& inode, uint64_t client_id);
 

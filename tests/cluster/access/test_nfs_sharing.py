@@ -12,7 +12,7 @@ import pytest
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor, pause_mount
-from nfs_support import REQUIRES_GANESHA, add_gateway
+from nfs_support import REQUIRES_GANESHA, add_gateway, run_as_server
 
 pytestmark = REQUIRES_GANESHA
 
@@ -20,8 +20,9 @@ NFS4_F_TLOCK = 1
 
 
 @pytest.fixture
-def gateway(shared_cluster, tmp_path):
-    with add_gateway(shared_cluster, tmp_path) as gateway:
+def gateway(request, shared_cluster, tmp_path):
+    options = [request.param] if hasattr(request, "param") else []
+    with add_gateway(shared_cluster, tmp_path, *options) as gateway:
         yield gateway
 
 
@@ -39,6 +40,8 @@ def try_lock(descriptor):
     return True
 
 
+# With a `device_minor`, the lock would last for 3 minutes.
+@pytest.mark.parametrize("gateway", ["hard"], indirect=True)
 def test_lost_lock_fences_only_its_file(gateway, directory):
     holder, writer = gateway.connect_client(5001, version=4), gateway.connect_client(5002)
     (directory / "locked").touch()
@@ -93,7 +96,6 @@ def test_file_that_was_read_is_freed_after_its_deletion(gateway, directory):
         wait_until(is_freed)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="nfs-failover-loses-locks")
 def test_lock_of_a_workstation_outlasts_the_delay_of_a_failover(gateway, directory):
     holder = gateway.connect_client(5001, version=4)
     (directory / "file").touch()
@@ -103,7 +105,15 @@ def test_lock_of_a_workstation_outlasts_the_delay_of_a_failover(gateway, directo
     with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
         assert not try_lock(descriptor)
         with pause_mount(gateway.mount_pid):
-            # An NFS 4 client has 90 s to reclaim its locks.
-            deadline = time.monotonic() + 90
-            wait_until(lambda: try_lock(descriptor) or time.monotonic() > deadline, timeout=120)
-            check_known_issue(not try_lock(descriptor), "another client has taken the lock")
+            # The locks of other mounts expire after 12 s. The simulation covers the whole timeout.
+            time.sleep(16)
+            assert not try_lock(descriptor)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="nfs-server-exit-loses-locks")
+def test_lock_of_a_workstation_outlasts_the_end_of_the_server(gateway, directory, tmp_path):
+    (directory / "file").touch()
+    program = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'w').detach(), fcntl.LOCK_EX)"
+    run_as_server(tmp_path, program, gateway.mount_point / directory.name / "file")
+    with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
+        check_known_issue(not try_lock(descriptor), "another client has taken the lock")

@@ -3,6 +3,7 @@
 #include "metadata/sessions/file_lock_table.h"
 #include "partition_outage_fixture.h"
 #include "protocol/claim_timing.h"
+#include "protocol/gateway_locks.h"
 
 namespace quorumfs {
 namespace {
@@ -361,6 +362,30 @@ TEST_F(ClientLockTest, ConfirmedRenewalEndsTheSilenceForTheNextLeader) {
   restart_leaders();
   simulator.run_for(lock_timeout * 9 / 10);
   EXPECT_TRUE(is_error(set_lock(*second, LockType::kExclusive), ErrorCode::kWouldBlock));
+}
+
+TEST_F(ClientLockTest, LockOfAFailedGatewayWaitsForTheNextGateway) {
+  const auto lock_as_gateway = [&](Client& client, uint32_t device_minor) {
+    return run(client, client.get_lock_manager().set_lock(
+                           file.inode_id, {.owner = 1,
+                                           .type = LockType::kExclusive,
+                                           .process_id = kGatewayProcessFlag | device_minor}));
+  };
+  ASSERT_TRUE(is_ok(lock_as_gateway(*first, 500)));
+  simulator.get_host("first").set_paused(true);
+  simulator.run_for(lock_timeout * 9 / 10);
+  EXPECT_TRUE(is_error(lock_as_gateway(*second, 500), ErrorCode::kWouldBlock));
+  simulator.run_for(kGatewayLockTimeout - 2 * lock_timeout);
+  EXPECT_TRUE(is_error(set_lock(*second, LockType::kShared), ErrorCode::kWouldBlock));
+  EXPECT_TRUE(is_error(lock_as_gateway(*second, 501), ErrorCode::kWouldBlock));
+  ASSERT_TRUE(is_ok(lock_as_gateway(*second, 500)));
+  simulator.get_host("first").set_paused(false);
+  EXPECT_TRUE(is_error(append_text(*first, "a"), ErrorCode::kLockLost));
+
+  ASSERT_TRUE(is_ok(set_lock(*first, LockType::kUnlocked)));
+  second.reset();
+  simulator.run_for(kGatewayLockTimeout + lock_timeout);
+  EXPECT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
 }
 
 TEST_F(ClientLockTest, DeletedFileStaysUntilItsLastLockEnds) {
