@@ -29,7 +29,7 @@ constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,  
                                       FUSE_RENAME2,  FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR,
                                       FUSE_FALLOCATE};
 
-Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<void>> attempt) {
+Task<Result<void>> verify_locks_before_change(KernelRequest& request) {
   Runtime& runtime = request.get_context().client.get_runtime();
   const Deadline deadline = runtime.get_time() + kVerificationRetryTimeout;
   const auto verify_locks = [&] {
@@ -38,7 +38,11 @@ Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<vo
   const auto should_retry = [&](const Error& error) {
     return is_definite_refusal(error) && runtime.get_time() < deadline;
   };
-  QFS_CO_RETURN_IF_ERROR(co_await retry_operation(runtime, verify_locks, should_retry));
+  co_return co_await retry_operation(runtime, verify_locks, should_retry);
+}
+
+Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<void>> attempt) {
+  QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_change(request));
   co_return co_await attempt;
 }
 
@@ -192,6 +196,14 @@ Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode
     return attempt;
   }
   return run_after_verification(request, std::move(attempt));
+}
+
+Task<Result<void>> repeat_lock_verification(KernelRequest& request) {
+  if (request.get_context().get_time() < request.get_start_time() + kVerificationTimeout ||
+      !may_have_locks(request)) {
+    co_return Result<void>{};
+  }
+  co_return co_await verify_locks_before_change(request);
 }
 
 }  // namespace quorumfs

@@ -43,5 +43,15 @@ Task<Result<WriteResult>> write_under_caller_locks(
 // Returns `attempt`, after the same check if the opcode is a change other than a write.
 Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode,
                                          Task<Result<void>> attempt);
+// Repeats that check unless the request is recent.
+Task<Result<void>> repeat_lock_verification(KernelRequest& request);
+
+// For a change that starts after its handler has waited. Its deadline counts from its start, and
+// must end before the caller's locks can expire.
+template <typename T>
+Task<Result<T>> run_under_caller_locks(KernelRequest& request, Task<Result<T>> change) {
+  QFS_CO_RETURN_IF_ERROR(co_await repeat_lock_verification(request));
+  co_return co_await change;
+}
 
 }  // namespace quorumfs

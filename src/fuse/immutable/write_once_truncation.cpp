@@ -38,9 +38,10 @@ Task<Result<FileAttributes>> truncate_deleted_file(MountContext& context, pid_t 
   co_return node.kernel_attributes.get_latest();
 }
 
-Task<Result<FileAttributes>> truncate_reserved_node(MountContext& context, pid_t thread_id,
-                                                    MountNode& node, PendingWriter& writer,
-                                                    Truncation truncate) {
+Task<Result<FileAttributes>> truncate_reserved_node(KernelRequest& request, MountNode& node,
+                                                    PendingWriter& writer, Truncation truncate) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
   NodeReservations& reservations = context.frozen_files.get_reservations();
   node.reservation.is_truncating = true;
   const absl::Cleanup end_truncation = [&] {
@@ -63,7 +64,7 @@ Task<Result<FileAttributes>> truncate_reserved_node(MountContext& context, pid_t
     if (has_node) {
       request_time = context.get_time();
       const Result<FileAttributes> emptied =
-          co_await empty_generation(context.client, file, writer, truncate);
+          co_await empty_generation(request, file, writer, truncate);
       if (emptied && !advance_node(*emptied, request_time)) {
         co_return make_error(ErrorCode::kOutcomeUnknown,
                              "inode_id={} was opened during its recreation", file.handle.inode_id);
@@ -89,15 +90,18 @@ Task<Result<FileAttributes>> truncate_reserved_node(MountContext& context, pid_t
 
 }  // namespace
 
-Task<Result<FileAttributes>> empty_generation(Client& client, FileAttributes file,
+Task<Result<FileAttributes>> empty_generation(KernelRequest& request, FileAttributes file,
                                               PendingWriter& writer, Truncation truncate) {
+  Client& client = request.get_context().client;
   if (!file.is_frozen) {
     if (file.needs_writer_registration())
       QFS_CO_RETURN_IF_ERROR(co_await writer.register_writer(file.handle));
     co_return co_await truncate(file.handle);
   }
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes next,
-                          co_await client.get_writer_registry().recreate_frozen_file(file.handle));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes next,
+      co_await run_under_caller_locks(
+          request, client.get_writer_registry().recreate_frozen_file(file.handle)));
   writer.replace_count(next.handle);
   if (next.handle != file.handle) co_return next;
   co_return make_error(ErrorCode::kFileGone, "a restore has undone the freeze of inode_id={}",
@@ -118,7 +122,7 @@ Task<Result<FileAttributes>> truncate_write_once_file(KernelRequest& request,
   PendingWriter writer(context.client);
   QFS_CO_ASSIGN_OR_RETURN(
       FileAttributes attributes,
-      co_await truncate_reserved_node(context, thread_id, *node, writer, std::move(truncate)));
+      co_await truncate_reserved_node(request, *node, writer, std::move(truncate)));
   if (const auto open = reservations.finish_call(thread_id, *node)) {
     QFS_CO_RETURN_IF_ERROR(co_await complete_deferred_open(context, *open, attributes));
   }

@@ -13,7 +13,7 @@ using Truncation = std::function<Task<Result<FileAttributes>>(FileHandle)>;
 
 // Empties the generation of `file`, or replaces it. `writer` then keeps the result from freezing.
 // Errors: kFileGone and kNotPermitted if `file` is outdated. Nothing has changed then.
-Task<Result<FileAttributes>> empty_generation(Client& client, FileAttributes file,
+Task<Result<FileAttributes>> empty_generation(KernelRequest& request, FileAttributes file,
                                               PendingWriter& writer, Truncation truncate);
 
 // Applies a SETATTR to size 0 without a descriptor, on a write-once, frozen or published file.

@@ -50,6 +50,7 @@ class KernelRequest final : private WorkItem {
   }
 
   MountContext& get_context() const { return context_; }
+  TimePoint get_start_time() const { return start_time_; }
   fuse_req_t get_raw_request() const { return raw_request_; }
   const fuse_ctx& get_caller() const { return caller_; }
   // Makes a failure of this request a failed write of `origin` in the log.

@@ -170,7 +170,8 @@ Task<Result<FileAttributes>> remove_checked_entry(KernelRequest& request, Kernel
   removal.set_kept_inode_id(kept_inode_id);
   do {
     removal.set_expected_inode_id(condition.get_expected_inode_id().value_or(0));
-    const auto response = co_await context.client.apply_mutation(mutation);
+    const auto response =
+        co_await run_under_caller_locks(request, context.client.apply_mutation(mutation));
     if (response) {
       condition.record_removal(response->attributes().inode_id());
       co_return to_file_attributes(response->attributes());
@@ -205,7 +206,8 @@ Task<Result<FileAttributes>> rename_checked_entry(KernelRequest& request, Kernel
       rename.set_expected_source_id(source_condition.get_expected_inode_id().value_or(0));
       rename.set_expected_target_id(target_id.value_or(0));
     }
-    const auto response = co_await context.client.apply_mutation(std::move(mutation));
+    const auto response = co_await run_under_caller_locks(
+        request, context.client.apply_mutation(std::move(mutation)));
     if (response) {
       source_condition.record_removal(response->attributes().inode_id());
       target_condition.record_removal(response->replaced_attributes().inode_id());

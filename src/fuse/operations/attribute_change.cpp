@@ -58,9 +58,11 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
     }
   }
   Client& client = context.client;
-  Result<FileAttributes> attributes = co_await client.set_attributes(handle, changes);
+  Result<FileAttributes> attributes =
+      co_await run_under_caller_locks(request, client.set_attributes(handle, changes));
   if (!may_precede_write || !has_error(attributes, ErrorCode::kNotPermitted)) co_return attributes;
-  co_return co_await client.set_attributes(handle, {.clears_set_id_bits = true});
+  co_return co_await run_under_caller_locks(
+      request, client.set_attributes(handle, {.clears_set_id_bits = true}));
 }
 
 // No notification reports a mount's own change, and the kernel has not locked the file `handle`.

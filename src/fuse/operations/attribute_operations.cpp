@@ -323,7 +323,8 @@ KernelRequest::Handler change_flag(KernelRequest& request, fuse_ino_t node_id, F
   }
   AttributeChanges changes;
   changes.*flag.change = value == "1";
-  QFS_CO_RETURN_IF_ERROR(co_await context.client.set_attributes(node->handle, changes));
+  QFS_CO_RETURN_IF_ERROR(co_await run_under_caller_locks(
+      request, context.client.set_attributes(node->handle, changes)));
   node->is_buffered = changes.is_buffered.value_or(node->is_buffered);
   co_return request.reply_success();
 }
@@ -343,11 +344,12 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
   ExtendedAttributeMode mode = ExtendedAttributeMode::kCreateOrReplace;
   if (flags & XATTR_CREATE) mode = ExtendedAttributeMode::kCreate;
   if (flags & XATTR_REPLACE) mode = ExtendedAttributeMode::kReplace;
-  Result<void> result =
-      co_await context.client.set_extended_attribute(node->handle, name, value, mode);
+  Result<void> result = co_await run_under_caller_locks(
+      request, context.client.set_extended_attribute(node->handle, name, value, mode));
   if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node)) {
     const auto change = [&](FileHandle handle) {
-      return context.client.set_extended_attribute(handle, name, value, mode);
+      return run_under_caller_locks(
+          request, context.client.set_extended_attribute(handle, name, value, mode));
     };
     result = co_await change_replaced_file(request, *node, change);
   }

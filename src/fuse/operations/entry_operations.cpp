@@ -245,9 +245,11 @@ KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, f
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context.client.create_hard_link(
-                              node->handle.inode_id, context.nodes.get_inode_id(parent), name));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes attributes,
+      co_await run_under_caller_locks(
+          request, context.client.create_hard_link(node->handle.inode_id,
+                                                   context.nodes.get_inode_id(parent), name)));
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
   // The caller holds the inode's lock, so the kernel has counted the last removal.
   node->dentry.link_removal.reset();

@@ -485,12 +485,14 @@ KernelRequest::Handler handle_fallocate(KernelRequest& request, fuse_ino_t node_
   request.set_end_offset(offset + length);
   const SetIdBits bits = select_set_id_bits(request, *node);
   const auto result = co_await context.open_file_updater.run_local_change(
-      node->handle, context.client.allocate_range(
-                        node->handle, offset, length,
-                        {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
-                         .clears_range = (flags & kClearingFlags) != 0,
-                         .clears_set_id_bits = bits != SetIdBits::kKeep,
-                         .clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember}));
+      node->handle,
+      run_under_caller_locks(
+          request, context.client.allocate_range(
+                       node->handle, offset, length,
+                       {.keeps_size = (flags & FALLOC_FL_KEEP_SIZE) != 0,
+                        .clears_range = (flags & kClearingFlags) != 0,
+                        .clears_set_id_bits = bits != SetIdBits::kKeep,
+                        .clears_set_group_id_bit = bits == SetIdBits::kClearAsNonMember})));
   QFS_CO_RETURN_IF_ERROR(result);
   change.reset();
   if ((flags & FALLOC_FL_KEEP_SIZE) == 0) {

@@ -148,7 +148,8 @@ Task<Result<FileAttributes>> truncate_on_open(KernelRequest& request, FileHandle
     co_await wait_for_buffered_writes(*node);
   }
   const AttributeChanges changes{.size = 0, .clears_set_id_bits = request.get_caller().uid != 0};
-  Result<FileAttributes> truncated = co_await context.client.set_attributes(handle, changes);
+  Result<FileAttributes> truncated =
+      co_await run_under_caller_locks(request, context.client.set_attributes(handle, changes));
   if (!has_error(truncated, ErrorCode::kFileGone)) co_return truncated;
   co_return make_error(ErrorCode::kNotFound, "the file was removed before its truncation");
 }
@@ -266,7 +267,7 @@ Task<Result<CreatedFile>> open_existing_file(KernelRequest& request, InodeId dir
                           co_await check_space_for_buffering(request, file, flags));
   if (flags & O_TRUNC) {
     Result<FileAttributes> emptied = co_await empty_generation(
-        request.get_context().client, file, writer,
+        request, file, writer,
         [&](FileHandle handle) { return truncate_on_open(request, handle); });
     if (file.may_need_recreation() &&
         (has_error(emptied, ErrorCode::kNotPermitted) ||
@@ -288,12 +289,15 @@ Task<Result<CreatedFile>> open_existing_file(KernelRequest& request, InodeId dir
   co_return CreatedFile{file, has_space};
 }
 
-Task<Result<CreatedFile>> create_new_file(MountContext& context, InodeId directory_id,
+Task<Result<CreatedFile>> create_new_file(KernelRequest& request, InodeId directory_id,
                                           std::string name, CreateMode mode,
                                           const InodeTemplate& inode, PendingWriter& writer) {
+  MountContext& context = request.get_context();
   Client& client = context.client;
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
-                          co_await client.create_file(directory_id, std::move(name), mode, inode));
+  QFS_CO_ASSIGN_OR_RETURN(
+      const FileAttributes file,
+      co_await run_under_caller_locks(
+          request, client.create_file(directory_id, std::move(name), mode, inode)));
   if (inode.registers_writer && file.needs_writer_registration()) writer.replace_count(file.handle);
   // An exceeded quota refuses the creation itself.
   co_return CreatedFile{file, !is_buffered_file(context, file) ||
@@ -310,11 +314,11 @@ Task<Result<CreatedFile>> create_or_open_file(KernelRequest& request, InodeId di
   if ((flags & O_TMPFILE) == O_TMPFILE) {
     const std::string absent_name =
         fmt::format("{:016x}", context.client.get_runtime().get_random());
-    co_return co_await create_new_file(context, directory_id, absent_name, CreateMode::kUnnamed,
+    co_return co_await create_new_file(request, directory_id, absent_name, CreateMode::kUnnamed,
                                        inode, writer);
   }
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    Result<CreatedFile> file = co_await create_new_file(context, directory_id, name,
+    Result<CreatedFile> file = co_await create_new_file(request, directory_id, name,
                                                         CreateMode::kExclusive, inode, writer);
     if (!has_error(file, ErrorCode::kAlreadyExists) || (flags & O_EXCL)) co_return file;
     file = co_await open_existing_file(request, directory_id, name, flags, writer);

@@ -349,6 +349,32 @@ def test_write_in_several_parts_does_not_outlast_the_lock(cluster):
             fcntl.flock(lock, fcntl.LOCK_UN)
 
 
+@pytest.mark.parametrize("call", [
+    "os.ftruncate(file, 0)",
+    "ctypes.CDLL(None).fallocate(file, 3, ctypes.c_long(0), ctypes.c_long(3))",
+], ids=["truncate", "punch"])
+def test_change_that_waits_for_buffered_writes_does_not_outlast_the_lock(cluster, call):
+    first, second = cluster.mounts
+    (first / "data").write_bytes(b"old")
+    os.setxattr(first / "data", "quorumfs.buffered", b"1")
+    program = ("import ctypes, os; file = os.open('data', os.O_WRONLY); print('locked', flush=True)"
+               f"; input(); {call}")
+    script = shlex.join(["setsid", "--wait", "flock", "lock", sys.executable, "-c", program])
+    with run_lock_script(script, first) as resume, ThreadPoolExecutor(1) as executor:
+        writer = os.open(first / "data", os.O_WRONLY)
+        for index in range(cluster.node_count):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 150)
+        # It stays in progress until the pause. The next holder writes the same byte.
+        os.write(writer, b"n")
+        change = executor.submit(resume)
+        time.sleep(0.1)
+        take_over_lock(cluster)
+        change.result()
+        with contextlib.suppress(OSError):
+            os.close(writer)
+    assert (second / "data").read_bytes() == b"new"
+
+
 def test_command_under_flock_is_fenced(cluster):
     first, second = cluster.mounts
     command = ["flock", first / "lock", "sh", "-c", 'echo locked; read line; rm "$0"',
