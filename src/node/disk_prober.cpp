@@ -5,6 +5,9 @@
 namespace quorumfs {
 namespace {
 constexpr Duration kSampleInterval = 10s;
+// With the graceful stop, it is below the service's TimeoutStopSec.
+constexpr Duration kSlowDiskTimeout = 6s;
+constexpr Duration kPollInterval = 10ms;
 }  // namespace
 
 DiskProber::DiskProber(Runtime& runtime, const std::vector<Disk*>& disks)
@@ -42,6 +45,9 @@ Task<std::vector<Disk*>> DiskProber::find_hung_disks(Deadline deadline) {
   };
   co_await probe_disks(deadline);
   if (!list_busy_disks().empty()) co_await runtime_.sleep_until(deadline);
+  // A disk that is only slow would stay locked for as long as a hung one keeps the process alive.
+  while (list_busy_disks().size() > 1 && runtime_.get_time() < deadline + kSlowDiskTimeout)
+    co_await runtime_.sleep_for(kPollInterval);
   co_return list_busy_disks();
 }
 

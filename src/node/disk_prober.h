@@ -17,6 +17,7 @@ class DiskProber {
   // Returns at `deadline` at the latest. A probe that is still running is not started again.
   Task<std::vector<proto::DiskStatus>> probe_disks(Deadline deadline);
   // Returns the disks on which a probe, or the oldest operation, has not ended by `deadline`.
+  // While there are several, it waits up to 6 s longer.
   Task<std::vector<Disk*>> find_hung_disks(Deadline deadline);
   // Returns the duration of the first disk's last probe, or of its running one if that is longer.
   // Starts a probe every 10 s.

@@ -76,7 +76,9 @@ def test_node_keeps_answering_while_it_deletes_a_replica_on_a_hung_disk(start_cl
         wait_until(lambda: find_node(cluster, name)["is_responding"], timeout=20)
 
 
-def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path):
+@contextlib.contextmanager
+def run_cluster_with_hung_disk(start_cluster, tmp_path):
+    """Yield the cluster, the hung disk of node 0, and the stacks that end before and after it."""
     journal_sizes = {"storage.journal_bytes": 4 << 20, "replication.journal_bytes": 4 << 20}
     cluster = start_cluster(
         node_count=14, mount_count=0, settings=journal_sizes, arguments=["--disks", 2]
@@ -84,11 +86,6 @@ def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path
     cluster.stop()
     disk = cluster.directory / "node.0/disk.1"
     contents = shutil.move(disk, tmp_path / "contents")
-    config_path = cluster.directory / "config/node.0.toml"
-
-    def get_node_report():
-        return cluster.get_report("status", check=False)["nodes"][0]
-
     with contextlib.ExitStack() as stack:
         stack.enter_context(mount_ext4_image(disk, tmp_path / "image", 64 << 20))
         shutil.copytree(contents, disk, dirs_exist_ok=True)
@@ -97,7 +94,27 @@ def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path
         after_unfreeze = stack.enter_context(contextlib.ExitStack())
         after_unfreeze.callback(wait_for_exit, os.pidfd_open(cluster.get_pid(0)))
         stack.enter_context(freeze_file_system(disk))
+        yield cluster, disk, stack, after_unfreeze
 
+
+def test_stopped_node_unlocks_a_slow_disk_beside_a_hung_one(start_cluster, tmp_path):
+    with run_cluster_with_hung_disk(start_cluster, tmp_path) as (cluster, disk, _, _):
+        # Its probe blocks a thread, which keeps the process from exiting.
+        cluster.get_report("status", check=False)
+        cluster.run_command("fault", "node.0", "--disk-delay-ms", 600)
+        cluster.signal_nodes([0], signal.SIGTERM)
+        wait_until(lambda: not is_locked(disk.with_name("disk.0")))
+        assert is_locked(disk)
+
+
+def test_hung_disk_is_named_and_does_not_block_a_restart(start_cluster, tmp_path):
+    def get_node_report():
+        return cluster.get_report("status", check=False)["nodes"][0]
+
+    with run_cluster_with_hung_disk(start_cluster, tmp_path) as (
+        cluster, disk, stack, after_unfreeze
+    ):
+        config_path = cluster.directory / "config/node.0.toml"
         problems = cluster.get_report("status", check=False)["problems"]
         assert any("hung disk" in text and text.endswith("node.0/disk.1") for text in problems)
         assert get_node_report()["round_trip_ms"] > 0
