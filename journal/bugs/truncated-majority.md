@@ -1,4 +1,4 @@
-# Draining a truncated majority spreads the truncated copy (open)
+# Draining a truncated majority spreads the truncated copy
 
 Found by a model testing the operator's procedures.
 
@@ -6,8 +6,14 @@ Found by a model testing the operator's procedures.
 
 **Cause.** A drain adds the new member before the leader leaves, so that member copies the truncated leader. Balancing can later move the complete replicas.
 
-**State.** The manual now says to drain only under a complete leader, and to keep a copy of a complete replica. That passed, but the leadership can move during a drain.
+**Failed.** Telling the operator to drain only under a complete leader. The leadership can move during a drain.
 
-**Left to try.** Let the operator name the correct replica, and copy the others only while it leads.
+**Fix.** `verify-replicas --replace --source NODE` replaces the drains. Only replicas that differ from the named one are erased, so the complete ones never become fewer. A truncated leader is copied again until a complete replica wins an election.
 
-**Test.** `test_drains_replace_a_truncated_majority` is expected to fail.
+**Rejected.** Choosing the replica with the most records without the operator: a replica that has diverged can have rows that the others have deleted. A leadership transfer would need a new request that 0.6.0 lacks.
+
+**Remaining.** A move of replicas compares nothing, so a drain before the verification can still erase a complete one.
+
+**Cost.** With one complete replica, about eight needless copies.
+
+**Test.** `test_named_source_replaces_a_truncated_majority`.

@@ -11,15 +11,17 @@ namespace {
 
 constexpr size_t kConcurrentGroupCount = 8;
 constexpr Duration kRetryDelay = 1s;
-// A copy comes from the leader, which may be another replica that differs.
-constexpr int kMaxReplacementCount = 2 * kVoterCount;
+// A copy comes from the leader, which may be another replica that differs. Its own replacement
+// causes an election, which the only correct replica may have to win.
+constexpr int kMaxReplacementCount = kVoterCount * kVoterCount;
 
 // Compares the records that the replicas of one group have at one log index.
 class GroupVerification {
  public:
-  GroupVerification(AdminContext& cluster, GroupId group_id)
+  GroupVerification(AdminContext& cluster, GroupId group_id, NodeId source_id)
       : cluster_(cluster),
         group_id_(group_id),
+        source_id_(source_id),
         group_name_(group_id == kControllerGroupId ? "controller"
                                                    : fmt::format("partition {}", group_id)) {}
 
@@ -92,7 +94,7 @@ class GroupVerification {
     co_return co_await run_for_snapshots(snapshots_, &ReplicaSnapshot::read_remaining_pages);
   }
 
-  // Prints and returns the nodes whose digest is not the most frequent one.
+  // Prints and returns the nodes whose digest is not the correct one.
   // Errors: kCorruption if one of them may have the correct records.
   Result<std::vector<NodeId>> report_differences() const {
     const auto count_equal_snapshots = [&](const ReplicaSnapshot& snapshot) {
@@ -100,26 +102,38 @@ class GroupVerification {
         return is_same_digest(snapshot.get_digest(), other.get_digest());
       });
     };
-    const proto::RecordDigest& expected =
-        std::ranges::max_element(snapshots_, {}, count_equal_snapshots)->get_digest();
+    const auto has_most_records = [&](const ReplicaSnapshot& snapshot) {
+      return std::ranges::all_of(snapshots_, [&](const ReplicaSnapshot& other) {
+        return other.get_digest().record_count() <= snapshot.get_digest().record_count();
+      });
+    };
+    auto reference = std::ranges::max_element(snapshots_, {}, count_equal_snapshots);
+    bool is_decided = has_most_records(*reference) &&
+                      2 * count_equal_snapshots(*reference) > std::ssize(snapshots_);
+    if (const auto source =
+            std::ranges::find(snapshots_, source_id_, &ReplicaSnapshot::get_node_id);
+        !is_decided && source != snapshots_.end() && has_most_records(*source)) {
+      reference = source;
+      is_decided = true;
+    }
+    const proto::RecordDigest& expected = reference->get_digest();
     std::vector<NodeId> differing_ids;
-    bool has_additional_records = false;
     for (const ReplicaSnapshot& snapshot : snapshots_) {
       const proto::RecordDigest& actual = snapshot.get_digest();
       if (is_same_digest(actual, expected)) continue;
       differing_ids.push_back(snapshot.get_node_id());
-      has_additional_records |= actual.record_count() > expected.record_count();
       cluster_.report_progress(
           "{}: {} differs: {} records with digest {:016x}, expected {} with {:016x}", group_name_,
           get_node_name(cluster_.view, snapshot.get_node_id()), actual.record_count(),
           actual.checksum_sum(), expected.record_count(), expected.checksum_sum());
     }
-    if (!has_additional_records && 2 * differing_ids.size() < snapshots_.size())
-      return differing_ids;
-    return make_error(ErrorCode::kCorruption, "{}, so none is replaced; see docs/operations.md",
-                      has_additional_records
-                          ? "a replica that differs has more records than the others"
-                          : "no majority of the replicas is equal");
+    if (is_decided) return differing_ids;
+    return make_error(ErrorCode::kCorruption,
+                      "{}, so none is replaced unless --source names a replica with the most "
+                      "records; see docs/operations.md",
+                      has_most_records(*reference)
+                          ? "no majority of the replicas is equal"
+                          : "a replica that differs has more records than the others");
   }
 
   Result<void> check_all_members_compared() const {
@@ -154,17 +168,20 @@ class GroupVerification {
 
   AdminContext& cluster_;
   const GroupId group_id_;
+  const NodeId source_id_;
   const std::string group_name_;
   std::vector<ReplicaSnapshot> snapshots_;
 };
 
 }  // namespace
 
-Task<Result<void>> verify_replicas(AdminContext& cluster, bool replaces_replicas) {
+Task<Result<void>> verify_replicas(AdminContext& cluster, bool replaces_replicas,
+                                   NodeId source_id) {
   const std::shared_ptr<const proto::ClusterMap> map = cluster.view.get_map();
   int failed_count = 0;
   const auto verify_group = [&](size_t index) -> Task<void> {
-    GroupVerification verification(cluster, map->groups(static_cast<int>(index)).group_id());
+    GroupVerification verification(cluster, map->groups(static_cast<int>(index)).group_id(),
+                                   source_id);
     const bool is_verified = co_await verification.verify_group(replaces_replicas);
     if (!is_verified) ++failed_count;
   };
