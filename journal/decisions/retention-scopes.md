@@ -28,8 +28,8 @@ Without it, `fsck` and `backfill wait` would report them as lost data of the bac
 it has freed. They counted as lost backup data, which blocked `backfill wait` until the backup's release. Only the backup's file could rebuild the scope.
 
 Such a backup now follows the rule of [version 1 backups](../bugs/version-1-backups.md): a segment counts as reclaimed if ten shard indexes are proven empty.
-The cost is that a real loss of ten whole fragments on running nodes is not reported for that backup. `fsck` does not know which backups have a scope,
-so it reports the segment until a reclamation deletes the record. `LostScopeTest` builds the resulting state directly.
+The cost is that a real loss of ten whole fragments on running nodes is not reported for that backup. The two states are the same in the cluster, so only the backup's file could tell them apart.
+The owner [tells `fsck`](../bugs/fsck-reports-freed-segment.md) to which segments the rule applies. `LostScopeTest` builds the resulting state directly.
 
 ## Snapshots
 

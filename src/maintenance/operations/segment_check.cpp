@@ -38,6 +38,10 @@ struct SegmentCheck {
       const proto::SegmentLayout& layout = record.layout();
       const auto entry = bounds.extract(layout.segment_id());
       const auto is_in_backup = [&](bool are_fragments_deleted) {
+        if (are_fragments_deleted &&
+            std::ranges::count(page.possibly_reclaimed_segment_ids(), layout.segment_id()) > 0) {
+          return false;
+        }
         return std::ranges::count(page.unretained_segment_ids(), layout.segment_id()) == 0 &&
                !list_backups_during_segment_lifetime(record, view.get_map()->backup_retention(),
                                                      are_fragments_deleted)

@@ -186,10 +186,17 @@ Task<Result<proto::ScanSegmentsResponse>> handle_scan_segments(const ClusterView
   for (const SegmentId segment_id : table.list_segments(request.start_segment_id(), kPageLength)) {
     std::optional<proto::SegmentRecord> record = table.find_segment(segment_id);
     if (!record) continue;
-    if (list_segment_holders(*record, cluster_view.get_map()->backup_retention(),
-                             table.get_retention_scopes())
-            .empty())
+    const auto has_holders = [&](bool are_fragments_deleted) {
+      return !list_segment_holders(*record, cluster_view.get_map()->backup_retention(),
+                                   table.get_retention_scopes(), are_fragments_deleted)
+                  .empty();
+    };
+    if (!has_holders(/*are_fragments_deleted=*/false)) {
       response.add_unretained_segment_ids(segment_id);
+    } else if (!has_holders(/*are_fragments_deleted=*/true) &&
+               !table.get_header().has_stale_locations()) {
+      response.add_possibly_reclaimed_segment_ids(segment_id);
+    }
     response.add_segments()->Swap(&*record);
   }
   response.set_has_more(response.segments_size() == kPageLength);

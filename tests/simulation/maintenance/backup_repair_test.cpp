@@ -8,7 +8,6 @@
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -180,6 +179,7 @@ class LostScopeTest : public BackupRepairTest {
     const Result<void> result = wait_for_backfill(30s);
     ASSERT_FALSE(result);
     EXPECT_THAT(result.error().message, testing::HasSubstr("retained backup"));
+    EXPECT_THAT(check_consistency().problems, testing::Not(testing::IsEmpty()));
   }
 };
 
@@ -192,9 +192,7 @@ TEST_F(LostScopeTest, FreedSegmentIsNoLossOfABackupWithoutItsScope) {
 
 TEST_F(LostScopeTest, CheckAcceptsAFreedSegmentBeforeTheNextReclamation) {
   delete_retained_fragments(/*has_scope=*/false);
-  const size_t problem_count = check_consistency().problems.size();
-  check_known_issue(problem_count == 0, "fsck reports a freed segment as lost backup data",
-                    problem_count);
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
 }
 
 TEST_F(LostScopeTest, LossWithinAScopeIsReported) {

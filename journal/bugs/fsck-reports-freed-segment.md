@@ -1,0 +1,15 @@
+# `fsck` reported a freed segment as lost data of a backup
+
+Found by a model reviewing [retention scopes](../decisions/retention-scopes.md#a-lost-scope).
+
+**Symptom.** After a recovery had lost a backup's scope, `fsck` gave `unavailable_backup_range` for a segment that the scope had freed, although `backfill wait` succeeded.
+
+**Cause.** `fsck` did not know which backups have a scope, so it could not apply the owner's rule.
+
+**Fix.** The owner's listing names the segments that count as reclaimed once their fragments are deleted.
+
+**Remaining.** For such a backup, a real loss of ten whole fragments on running nodes is the same state, and is not reported.
+
+**Cost.** None.
+
+**Test.** `LostScopeTest`.
