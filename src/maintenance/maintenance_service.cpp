@@ -21,7 +21,7 @@ struct PartitionMaintenance {
   PartitionMaintenance(const LeaderContext& leader_context, Registry& registry_to_join)
       : context(leader_context),
         registry(registry_to_join),
-        reclaimer(context, space, epochs, segments, sweeper, reporter) {
+        reclaimer(context, context.shared.space, epochs, segments, sweeper, reporter) {
     registry[context.get_partition_id()] = this;
     tasks.spawn(monitor_broken_links(context, segments));
   }
@@ -29,8 +29,7 @@ struct PartitionMaintenance {
 
   const LeaderContext context;
   Registry& registry;
-  SpaceMonitor space{context.runtime, context.view};
-  EpochTracker epochs{context, space};
+  EpochTracker epochs{context, context.shared.space};
   FragmentSweeper sweeper{context};
   SegmentMonitor segments{context, epochs, sweeper};
   NodeFragmentMonitor nodes{context, segments, sweeper};

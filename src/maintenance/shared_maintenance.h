@@ -1,6 +1,7 @@
 #pragma once
 
 #include "maintenance/connection_pacer.h"
+#include "maintenance/reclamation/space_monitor.h"
 #include "maintenance/reclamation/watermark_cache.h"
 #include "maintenance/reference_collector.h"
 
@@ -12,14 +13,17 @@ struct SharedMaintenance {
   // The night's load needs about 300.
   static constexpr double kStorageRequestsPerSecond = 2000;
 
-  SharedMaintenance(Runtime& runtime, GroupClient& group_client, const ClusterView& view)
+  SharedMaintenance(Runtime& runtime, GroupClient& group_client, ClusterView& view)
       : references(runtime, group_client, view),
         watermarks(group_client, view),
-        connection_pacer(group_client.get_rpc_client()) {}
+        connection_pacer(group_client.get_rpc_client()),
+        space(runtime, view) {}
 
   ReferenceCollector references;
   WatermarkCache watermarks;
   ConnectionPacer connection_pacer;
+  // A new leader must know that space was low within the last minute.
+  SpaceMonitor space;
   // For probes and listings of fragments.
   RequestBudget storage_budget{kStorageRequestsPerSecond};
 };

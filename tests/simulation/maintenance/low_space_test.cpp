@@ -60,6 +60,23 @@ TEST_P(LowSpaceTest, DeleteOfHalfOfEverySegmentFreesSpaceWithinThirtySeconds) {
   EXPECT_TRUE(are_files_intact());
 }
 
+TEST_P(LowSpaceTest, NewLeaderKnowsThatSpaceWasLow) {
+  start_cluster(kShardCount);
+  const uint64_t initial_bytes = get_writable_bytes();
+  append_to_file("first", kBlockBytes, static_cast<int>(initial_bytes / 2 / kBlockBytes));
+  fill_cluster({"second"});
+  remove_file("first");
+  ASSERT_TRUE(wait_until([&] { return get_writable_bytes() > initial_bytes / 3; }, 30s));
+  simulator_.run_for(3s);
+  const std::set<int> leader_indexes{get_leader_index(0), get_leader_index(1)};
+  crash_nodes({leader_indexes.begin(), leader_indexes.end()});
+  start_nodes({leader_indexes.begin(), leader_indexes.end()});
+  append_to_file("second", kBlockBytes, static_cast<int>(initial_bytes / 5 / kBlockBytes));
+  remove_file("second");
+  simulator_.run_for(30s);
+  EXPECT_GE(get_writable_bytes(), initial_bytes * 95 / 100);
+}
+
 TEST_P(LowSpaceTest, IdleFullClusterStartsNoExtraEpochAndMovesNothing) {
   start_cluster(14, /*separate_roles=*/false);
   fill_cluster({"file"});
