@@ -34,6 +34,12 @@ Failure make_deadline_error(FragmentKey key, const RangeSet& piece) {
                     format_fragment_key(key), piece.begin()->begin);
 }
 
+Failure make_busy_error(FragmentKey key, const RangeSet& piece) {
+  return make_error(ErrorCode::kBusy,
+                    "rebuild of fragment {} used half of its timeout before offset {}",
+                    format_fragment_key(key), piece.begin()->begin);
+}
+
 // A decoded byte is read from ten sources. With this rate on every node, a disk of a large node
 // serves `bytes_per_second` of those reads.
 uint64_t scale_repair_rate(uint64_t bytes_per_second, size_t disk_count) {
@@ -88,12 +94,11 @@ Task<Result<void>> Rebuilder::rebuild_fragment(FragmentKey key, RangeSet ranges,
     if (!co_await wait_for_rate_limits(piece.get_total_length(), source_count, priority,
                                        start_deadline)) {
       QFS_CO_RETURN_IF_ERROR(first_result);
-      co_return make_error(ErrorCode::kBusy,
-                           "rebuild of fragment {} used half of its timeout before offset {}",
-                           format_fragment_key(key), piece.begin()->begin);
+      co_return make_busy_error(key, piece);
     }
-    Result<void> result = co_await rebuild_piece(
-        key, piece, sources, priority.work_class == BackgroundClass::kRepair, deadline);
+    Result<void> result =
+        co_await rebuild_piece(key, piece, sources, priority.work_class == BackgroundClass::kRepair,
+                               start_deadline, deadline);
     if (!result && !has_error(result, ErrorCode::kRangeMissing) &&
         !has_error(result, ErrorCode::kCorruption)) {
       co_return result;
@@ -117,7 +122,8 @@ Task<bool> Rebuilder::wait_for_rate_limits(uint64_t length, uint64_t source_coun
 }
 
 Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, RangeSet& piece, SourceReader& sources,
-                                            bool is_repair, Deadline deadline) {
+                                            bool is_repair, Deadline start_deadline,
+                                            Deadline deadline) {
   const uint64_t length = piece.get_total_length();
   const SpaceClass space_class = is_repair ? SpaceClass::kRepair : SpaceClass::kReserve;
   QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk,
@@ -132,9 +138,17 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, RangeSet& piece, So
   Result<void> read_result;
   uint64_t decoded_length = 0;
   std::vector<Task<Result<void>>> writes;
-  for (const RangeSet& ranges : split_ranges(piece, kMaxDecodedLength, kMaxRangesPerPiece)) {
+  while (!piece.empty()) {
+    if (!co_await source_window_.wait_for_space(start_deadline)) {
+      read_result = make_busy_error(key, piece);
+      break;
+    }
+    const uint64_t max_length = std::min(kMaxDecodedLength, source_window_.get_max_read_length());
+    const RangeSet ranges = split_ranges(piece, max_length, kMaxRangesPerPiece).front();
     piece = piece.get_difference(ranges);
+    SourceWindow::Read read(source_window_, ranges.get_total_length());
     const Result<std::vector<DataPiece>> parts = co_await sources.read_ranges(ranges, deadline);
+    read.record_outcome(parts.has_value());
     if (!parts) {
       read_result = Failure(parts.error());
       break;

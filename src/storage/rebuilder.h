@@ -4,6 +4,7 @@
 #include "storage/disk_set.h"
 #include "storage/rate_limiter.h"
 #include "storage/source_reader.h"
+#include "storage/source_window.h"
 
 namespace quorumfs {
 
@@ -38,7 +39,7 @@ class Rebuilder {
 
   // Removes from `piece` the ranges that it has read or failed to read, which may not be all.
   Task<Result<void>> rebuild_piece(FragmentKey key, RangeSet& piece, SourceReader& sources,
-                                   bool is_repair, Deadline deadline);
+                                   bool is_repair, Deadline start_deadline, Deadline deadline);
   Task<bool> wait_for_rate_limits(uint64_t length, uint64_t source_count, RebuildPriority priority,
                                   Deadline deadline);
 
@@ -46,6 +47,7 @@ class Rebuilder {
   DiskSet& disks_;
   BackgroundPacer& pacer_;
   RateLimiter repair_rate_limiter_;
+  SourceWindow source_window_{runtime_};
   // By disk index.
   std::vector<MemoryLimits> memory_limits_;
   prometheus::Counter& backfill_bytes_counter_;
