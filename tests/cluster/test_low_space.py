@@ -5,6 +5,9 @@ import itertools
 import os
 import shutil
 
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import run_quorumfs, wait_until
 
 MEBIBYTE = 1 << 20
@@ -58,6 +61,7 @@ def test_space_on_too_few_nodes_is_not_reported_as_writable(start_cluster):
     wait_until(lambda: get_free_bytes(cluster) == 0)
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="nodes with failed disks fill first")
 def test_failed_disks_consume_the_repair_reserve(start_cluster):
     cluster = start_cluster(node_count=15, arguments=["--disks", 2],
                             settings={"storage.capacity_bytes": 8 * MEBIBYTE})
@@ -86,6 +90,8 @@ def test_failed_disks_consume_the_repair_reserve(start_cluster):
     assert fill_next_directory() > 0
     wait_until(lambda: fill_next_directory() >= expected_bytes)
     assert old_path.read_bytes() == old_data
+    check_known_issue(byte_counts[0] >= expected_bytes,
+                      f"ENOSPC after {byte_counts[0]} bytes, expected {expected_bytes:.0f}")
 
 
 def test_deletes_on_a_full_cluster_free_space_within_thirty_seconds(start_cluster):

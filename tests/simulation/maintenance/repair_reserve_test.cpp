@@ -51,7 +51,7 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
   void fill_to_percent(int node_count, int used_percent) {
     const uint64_t byte_count =
         node_count * kCapacityBytes * used_percent / 100 / kShardCount * kDataShardCount;
-    EXPECT_GE(fill_cluster(byte_count), byte_count);
+    EXPECT_GE(append_bytes(byte_count), byte_count);
     seal_segments();
   }
 
@@ -153,6 +153,7 @@ TEST_P(RepairReserveTest, NodeAboveTheMeanUsageReceivesFragmentsThatBlockRepair)
 TEST_P(RepairReserveTest, FragmentLargerThanTheFreeSpaceOfItsTargetsIsRepaired) {
   // This is more than 4% of a target's capacity, and less than a fragment.
   start_blocked_repair(/*target_free_bytes=*/52 << 10);
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
   expect_full_redundancy();
 }
 
@@ -181,10 +182,7 @@ TEST_P(RepairReserveTest, DeadRackWhoseRepairDoesNotFitLeavesWritableSpace) {
   EXPECT_EQ(get_status().lowest_shard_count(), kWriteQuorum);
   const uint64_t reported_bytes = get_writable_bytes();
   EXPECT_GT(reported_bytes, initial_bytes / 2);
-  const uint64_t written_bytes = fill_cluster();
-  EXPECT_GE(written_bytes + 2 * kBlockBytes, reported_bytes);
-  // The last shard on each of the 18 live nodes may end beyond its limit.
-  EXPECT_LE(written_bytes, reported_bytes + 18 * kBlockBytes);
+  EXPECT_NEAR(fill_cluster(), reported_bytes, 2 * kBlockBytes);
   start_nodes(rack);
   expect_full_redundancy();
 }
