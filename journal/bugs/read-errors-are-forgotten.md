@@ -20,8 +20,10 @@ Found by a model testing stored data.
 
 **Rejected.** Failing the disk beyond a limit: a controller reset on five nodes would then make data unavailable until restarts.
 
-**Remaining.** `status` shows a read error only after its second read. A node that restarts within that minute forgets it until the next read or scrub.
+**Remaining.** `status` shows a read error only after its second read. One error proves no damage, and counting it would relocate fragments after each controller reset.
+
+**Restarts.** A node that restarted within that minute forgot the error. The first error now starts a checkpoint, which stores the blocks in the disk's state; 0.6.0 ignores that field. A new kind of journal record would have been durable sooner, but 0.6.0 could not replay it after a downgrade. A crash before that checkpoint still leaves the error to the next read or scrub.
 
 **Cost.** Memory for each unreadable fragment until its repair. A transient error during a `backfill wait` causes a needless repair.
 
-**Tests.** `DiskFaultTest.ReadErrorsOfManyFragmentsAreAllReported`, `ReadErrorThatFollowsATransientOneIsReported`, `KnownDamageTest`.
+**Tests.** `DiskFaultTest.ReadErrorsOfManyFragmentsAreAllReported`, `ReadErrorThatFollowsATransientOneIsReported`, `ReadErrorIsRememberedAcrossARestart`, `KnownDamageTest`.

@@ -12,8 +12,8 @@ Found by a model testing stored data.
 
 **Failed.** A simulation of the small node passed without the fix too, so the limit has a direct test.
 
-**Still open.** A cluster whose reserve 0.6.0 has exhausted, or whose old segments exceed a node's reserve, needs more space or the deletion of whole segments. Freeing garbage in place would need sealed ranges that can shrink, which was not attempted.
+A cluster that 0.6.0 has already filled [recovers in another way](compaction-without-reserve.md).
 
-**Cost.** With less than a third of the capacity writable, data that a backup may retain is never merged. `gc run` merges only a part on a nearly full cluster.
+**Cost.** With less than a third of the capacity writable, data that a backup may retain is not merged. A model testing the fix found that it then lost its hint for good; the cursor of aged files now stops at such a file. `gc run` merges only a part on a nearly full cluster.
 
 **Tests.** `RewriteSpaceTest`, `SegmentByteLimitTest`.

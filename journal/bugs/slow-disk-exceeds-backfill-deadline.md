@@ -47,3 +47,15 @@ The incomplete runs on serial disks had stopped making progress, in both version
 The guess was that probes, which are not cancelled at their deadline, arrive faster than such a disk serves them. Making a probe wait while another is overdue was tried, and removed again.
 A new simulation, with 800 small segments and 1.5 s per operation, did not show the stall: the file survived four losses after 10 minutes with and without the change.
 The change only sped up the first five minutes, by about half. In both versions the disk's queue grew to over 300 s in the last minutes, from operations that were not identified.
+
+## The stall on serial disks
+
+A trace of the stored bytes showed that those 800 segments were complete after 270 s. The table counted them as missing because their probes timed out. The stall was real for later writes: the disk's queue then grew by about a minute per minute.
+Reads and deletions, like probes, continue after their deadline, and their callers repeat them. The earlier attempt had limited only the probes.
+
+A disk now starts no such operation while eight are overdue. In the same simulation, its queue stayed below 50 s for 25 minutes.
+Cost: on such a disk, requests wait and can give `overloaded`.
+
+Large bursts onto a disk with a latency of many seconds remain open. Longer steps only move the limit, and refusing writes by each node's measured rate was not attempted.
+
+**Test.** `SlowTargetTest.BackfillUsesADiskThatServesOneOperationAtATime`.

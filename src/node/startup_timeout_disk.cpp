@@ -104,6 +104,10 @@ class GuardedFile final : public File {
         [file = file_, offset, buffer] { return file->write(offset, buffer.get_view()); });
   }
 
+  Result<void> punch_hole(uint64_t offset, uint64_t length) override {
+    return guard_.run_call(&File::punch_hole, file_, offset, length);
+  }
+
   Result<void> sync() override { return guard_.run_call(&File::sync, file_); }
   Result<uint64_t> get_size() override { return guard_.run_call(&File::get_size, file_); }
 

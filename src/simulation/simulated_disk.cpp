@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/range_set.h"
+#include "common/saturating_arithmetic.h"
 #include "simulation/simulated_store.h"
 
 namespace quorumfs {
@@ -17,6 +19,7 @@ struct SimulatedFileData {
   std::vector<Write> unsynced_writes;
   uint64_t unreadable_begin = 0;
   uint64_t unreadable_end = 0;
+  RangeSet holes;
 };
 
 namespace {
@@ -96,6 +99,18 @@ class SimulatedDisk::SimulatedFile final : public File {
     disk_.queue_.enqueue_operation(disk_.runtime_.get_time(), bytes.size());
     overwrite_bytes(data_->current, offset, bytes);
     data_->unsynced_writes.push_back({offset, std::string(bytes)});
+    data_->holes.remove(Range{offset, end});
+    return {};
+  }
+
+  Result<void> punch_hole(uint64_t offset, uint64_t length) override {
+    const Range hole{offset, std::min<uint64_t>(offset + length, data_->current.size())};
+    if (hole.begin >= hole.end) return {};
+    QFS_RETURN_IF_ERROR(disk_.count_operation());
+    const std::string zeros(hole.get_length(), '\0');
+    overwrite_bytes(data_->current, offset, zeros);
+    data_->unsynced_writes.push_back({offset, zeros});
+    data_->holes.add(hole);
     return {};
   }
 
@@ -277,7 +292,8 @@ Result<void> SimulatedDisk::sync_directory(const std::string& path) {
 
 Result<DiskUsage> SimulatedDisk::get_usage() {
   uint64_t used_bytes = runtime_.get_time() < removal_stall_end_time_ ? stalled_bytes_ : 0;
-  for (const auto& [path, file] : contents_.files) used_bytes += file->current.size();
+  for (const auto& [path, file] : contents_.files)
+    used_bytes += subtract_saturating(file->current.size(), file->holes.get_total_length());
   return DiskUsage{capacity_bytes_, capacity_bytes_ - std::min(used_bytes, capacity_bytes_)};
 }
 

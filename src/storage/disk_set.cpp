@@ -271,6 +271,12 @@ Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadli
   co_return check_health();
 }
 
+Task<Result<void>> DiskSet::discard_blocks(FragmentKey key, RangeSet blocks, Deadline deadline) {
+  for (StorageDisk* disk : find_holders(key))
+    QFS_CO_RETURN_IF_ERROR(co_await disk->discard_blocks(key, blocks, deadline));
+  co_return check_health();
+}
+
 Task<Result<void>> DiskSet::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
   const auto key_indexes = group_by_disk(keys);
   Result<void> outcome;

@@ -65,6 +65,7 @@ class DiskSet {
   // Returns the segment to continue with, or 0 after the last file.
   Task<Result<SegmentId>> verify_next_files(SegmentId first, Deadline deadline);
   bool request_rereads();
+  Task<Result<void>> discard_blocks(FragmentKey key, RangeSet blocks, Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
   // Drops the blocks that overlap `ranges`, and reports them as damaged.
   Task<Result<void>> drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline);

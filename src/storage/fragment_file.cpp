@@ -162,6 +162,18 @@ Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys
   return {};
 }
 
+Result<void> punch_fragment_file(Disk& disk, FragmentKey key, const RangeSet& blocks) {
+  Result<std::shared_ptr<File>> file = disk.open_file(get_file_path(key), {});
+  if (has_error(file, ErrorCode::kNotFound)) return {};
+  QFS_RETURN_IF_ERROR(file);
+  for (const Range& range : blocks) {
+    QFS_RETURN_IF_ERROR(
+        (*file)->punch_hole(get_page_offset(range.begin), get_page_offset(range.get_length())));
+  }
+  // XFS and ext4 reuse the space only after their journal has the change.
+  return (*file)->sync();
+}
+
 Result<std::vector<PartitionId>> list_fragment_directories(Disk& disk) {
   QFS_ASSIGN_OR_RETURN(const auto names, disk.list_directory(kFragmentsDirectory));
   std::vector<PartitionId> owners;

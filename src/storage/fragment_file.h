@@ -61,6 +61,9 @@ Result<void> sync_fragment_file(Disk& disk, FragmentKey key);
 // Durably removes the files that exist. One that cannot be removed is logged and skipped.
 Result<void> remove_fragment_files(Disk& disk, std::span<const FragmentKey> keys);
 
+// Frees the pages of `blocks`. Succeeds if there is no file.
+Result<void> punch_fragment_file(Disk& disk, FragmentKey key, const RangeSet& blocks);
+
 // Returns the owner partitions that have a directory, and the fragments that have a file in one.
 Result<std::vector<PartitionId>> list_fragment_directories(Disk& disk);
 Result<std::vector<FragmentKey>> list_fragment_files(Disk& disk, PartitionId owner);

@@ -177,7 +177,7 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
     if (fragment->get_drop_count() != drop_count) continue;
     if (!damaged_blocks) {
       read_error_counter_.Increment();
-      record_read_error(fragment, ranges);
+      co_await record_read_error(fragment, ranges);
       co_return Failure(damaged_blocks.error());
     }
     if (damaged_blocks->empty()) co_return output;
@@ -218,6 +218,29 @@ Task<Result<void>> FragmentStore::delete_fragments(std::vector<FragmentKey> keys
     }
     QFS_CO_RETURN_IF_ERROR(co_await remove_unused_files(std::move(fragments)));
   }
+  co_return co_await measure_freed_space();
+}
+
+Task<Result<void>> FragmentStore::discard_blocks(FragmentKey key, RangeSet blocks) {
+  QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentPointer> fragments,
+                          co_await load_fragments({key}));
+  const FragmentPointer& fragment = fragments.front();
+  for (const Range& range : get_overlapping_blocks(fragment->get_ranges().get_intersection(blocks)))
+    drop_blocks(fragment, range);
+  QFS_CO_RETURN_IF_ERROR(co_await remove_unused_files(fragments));
+  {
+    const auto permit = co_await file_mutex_.acquire();
+    // A rebuild may have stored some of the blocks again. Later ones go through the journal.
+    blocks.remove(get_overlapping_blocks(fragment->get_ranges()));
+    fragment->is_file_being_removed = true;
+    const absl::Cleanup allow_direct_writes = [&] { fragment->is_file_being_removed = false; };
+    QFS_CO_RETURN_IF_ERROR(
+        co_await disk_.run([&] { return punch_fragment_file(disk_, key, blocks); }));
+  }
+  co_return co_await measure_freed_space();
+}
+
+Task<Result<void>> FragmentStore::measure_freed_space() {
   // Until a checkpoint, bytes that were written directly count twice against the file system's free
   // space. Compaction continues after this reply, and needs the whole reserve. The first checkpoint
   // to finish may have started earlier.

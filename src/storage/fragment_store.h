@@ -81,6 +81,8 @@ class FragmentStore {
   void drop_damaged_blocks(const FragmentPointer& fragment, const RangeSet& blocks);
   // Succeeds once the deletion is durable and the files are removed. Idempotent.
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys);
+  // Like delete_fragments(), for only the complete `blocks` of one fragment.
+  Task<Result<void>> discard_blocks(FragmentKey key, RangeSet blocks);
   // Removes the files that a crash has left for fragments without ranges.
   Task<Result<void>> remove_orphaned_files();
   // Returns the first `limit` fragments of the segments `first` to `last`, in order.
@@ -119,10 +121,12 @@ class FragmentStore {
                          std::string_view bytes = {});
   void forget_blocks(const FragmentPointer& fragment, Range blocks);
   void drop_blocks(const FragmentPointer& fragment, Range blocks);
+  Task<Result<void>> measure_freed_space();
   Task<Result<void>> remove_unused_files(std::vector<FragmentPointer> fragments);
 
   // fragment_store_read_errors.cpp
-  void record_read_error(const FragmentPointer& fragment, const RangeSet& ranges);
+  Task<void> record_read_error(FragmentPointer fragment, RangeSet ranges);
+  void copy_read_errors_to_disk_state();
   Task<void> monitor_read_errors(FragmentPointer fragment);
   Task<void> report_unreadable_blocks(FragmentPointer fragment, RangeSet failed_blocks);
   Task<bool> has_read_error(FragmentPointer fragment, RangeSet ranges);
@@ -167,6 +171,7 @@ class FragmentStore {
     std::map<FragmentKey, RangeSet> unreadable_blocks;
   };
   Result<void> recover(NodeId node_id);
+  Result<FragmentPointer> load_fragment_at_start(FragmentKey key);
   Result<void> replay_record(const JournalRecord& record, ReplayState& state);
   Result<void> replay_direct_write(const FragmentPointer& fragment, Range blocks,
                                    ReplayState& state);

@@ -79,6 +79,7 @@ Task<Result<void>> FragmentStore::write_checkpoint() {
   FragmentIndex::Batch batch;
   disk_state_.set_used_bytes(space_.get_used_bytes());
   disk_state_.set_fragment_count(space_.get_fragment_count());
+  copy_read_errors_to_disk_state();
   batch.put_disk_state(disk_state_);
 
   const Result<bool> is_stored = co_await store_snapshots(fragments, snapshots, batch);

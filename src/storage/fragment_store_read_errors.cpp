@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 // Longer than a controller reset.
 constexpr Duration kRereadDelay = 1min;
+// The failed read waits this long for its error to be stored. Its client then turns to parity.
+constexpr Duration kErrorCheckpointTimeout = 100ms;
 }  // namespace
 
 bool FragmentStore::has_unreadable_blocks(FragmentKey key) const {
@@ -21,12 +23,28 @@ bool FragmentStore::request_rereads() {
                              [](const auto& entry) { return !entry.second.empty(); });
 }
 
-void FragmentStore::record_read_error(const FragmentPointer& fragment, const RangeSet& ranges) {
+Task<void> FragmentStore::record_read_error(FragmentPointer fragment, RangeSet ranges) {
   const RangeSet blocks = get_overlapping_blocks(ranges);
-  if (!fragment->unreadable_blocks.get_intersection(blocks).empty()) return;
+  if (!fragment->unreadable_blocks.get_intersection(blocks).empty()) co_return;
   const auto [entry, is_new] = suspect_blocks_.try_emplace(fragment->get_key());
+  if (blocks.get_difference(entry->second).empty() && !is_new) co_return;
   entry->second.add(blocks);
+  mark_dirty(fragment);
+  request_checkpoint();
   if (is_new) tasks_.spawn(monitor_read_errors(fragment));
+  co_await checkpoint_finished_.wait(runtime_.get_time() + kErrorCheckpointTimeout);
+}
+
+void FragmentStore::copy_read_errors_to_disk_state() {
+  disk_state_.clear_read_errors();
+  for (const auto& [key, suspect_blocks] : suspect_blocks_) {
+    RangeSet blocks = suspect_blocks;
+    blocks.add(cache_.get_or_insert(key)->unreadable_blocks);
+    proto::StorageDiskState::ReadError& error = *disk_state_.add_read_errors();
+    error.set_segment_id(key.segment_id);
+    error.set_shard_index(key.shard_index);
+    *error.mutable_blocks() = blocks.to_proto();
+  }
 }
 
 Task<void> FragmentStore::monitor_read_errors(FragmentPointer fragment) {
@@ -51,6 +69,8 @@ Task<void> FragmentStore::monitor_read_errors(FragmentPointer fragment) {
     suspect_blocks.remove(blocks);
   }
   suspect_blocks_.erase(fragment->get_key());
+  // The next checkpoint then erases the stored error.
+  mark_dirty(fragment);
 }
 
 Task<void> FragmentStore::report_unreadable_blocks(FragmentPointer fragment,

@@ -82,11 +82,25 @@ Result<void> FragmentStore::recover(NodeId node_id) {
   QFS_ASSIGN_OR_RETURN(const DiskUsage usage, disk_.get_usage());
   record_disk_usage(usage, /*written_bytes=*/0);
   if (!dirty_fragments_.empty()) request_checkpoint();
+  for (const proto::StorageDiskState::ReadError& error : disk_state_.read_errors()) {
+    QFS_ASSIGN_OR_RETURN(const RangeSet blocks, RangeSet::from_proto(error.blocks()));
+    const FragmentKey key{error.segment_id(), static_cast<uint8_t>(error.shard_index())};
+    state.unreadable_blocks[key].add(blocks);
+  }
   for (const auto& [key, blocks] : state.unreadable_blocks) {
+    QFS_ASSIGN_OR_RETURN(FragmentPointer fragment, load_fragment_at_start(key));
     suspect_blocks_[key] = blocks;
-    tasks_.spawn(monitor_read_errors(cache_.get_or_insert(key)));
+    tasks_.spawn(monitor_read_errors(std::move(fragment)));
   }
   return {};
+}
+
+Result<FragmentPointer> FragmentStore::load_fragment_at_start(FragmentKey key) {
+  FragmentPointer fragment = cache_.get_or_insert(key);
+  if (fragment->is_loaded()) return fragment;
+  QFS_ASSIGN_OR_RETURN(RangeSet ranges, index_.get_ranges(key));
+  fragment->load_stored_ranges(std::move(ranges));
+  return fragment;
 }
 
 Result<void> FragmentStore::replay_record(const JournalRecord& record, ReplayState& state) {
@@ -102,11 +116,8 @@ Result<void> FragmentStore::replay_record(const JournalRecord& record, ReplaySta
     return make_error(ErrorCode::kCorruption, "record {} of {} bytes is malformed", record.sequence,
                       record.bytes.size());
   }
-  const FragmentPointer fragment = cache_.get_or_insert({header.segment_id, header.shard_index});
-  if (!fragment->is_loaded()) {
-    QFS_ASSIGN_OR_RETURN(RangeSet ranges, index_.get_ranges(fragment->get_key()));
-    fragment->load_stored_ranges(std::move(ranges));
-  }
+  QFS_ASSIGN_OR_RETURN(const FragmentPointer fragment,
+                       load_fragment_at_start({header.segment_id, header.shard_index}));
   const Range range{header.begin, header.end};
   if (header.kind == RecordKind::kDirectWrite) return replay_direct_write(fragment, range, state);
   if (header.kind == RecordKind::kDrop) {

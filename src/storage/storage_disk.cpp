@@ -10,11 +10,9 @@ namespace {
 constexpr uint64_t kReadMemoryBytes = 4 * kMaxPayloadBytes;
 constexpr uint64_t kMaxOperationCount = 1024;
 constexpr uint64_t kMinReadCharge = kReadMemoryBytes / kMaxOperationCount;
-
-template <typename T>
-Task<T> run_with_permit(Task<T> operation, Semaphore::Permit permit) {
-  co_return co_await operation;
-}
+// An operation continues after its deadline, and its caller repeats it. With this many such
+// operations no other starts, or they would take all the time of a slow disk.
+constexpr size_t kMaxOverdueOperationCount = 8;
 
 Task<Result<std::vector<std::optional<RangeSet>>>> load_durable_ranges(
     FragmentStore& store, std::vector<FragmentKey> keys, bool is_index_only) {
@@ -55,15 +53,33 @@ void StorageDisk::start_scrubber(const StorageOptions& options, BackgroundPacer&
 }
 
 template <typename T>
+Task<T> StorageDisk::run_with_permit(Task<T> operation, Semaphore::Permit permit,
+                                     Deadline deadline) {
+  const auto entry = operation_deadlines_.insert(deadline);
+  T result = co_await operation;
+  operation_deadlines_.erase(entry);
+  operation_finished_.notify_all();
+  co_return result;
+}
+
+bool StorageDisk::has_overdue_backlog() const {
+  return operation_deadlines_.size() >= kMaxOverdueOperationCount &&
+         *std::next(operation_deadlines_.begin(), kMaxOverdueOperationCount - 1) <=
+             runtime_.get_time();
+}
+
+template <typename T>
 Task<Result<T>> StorageDisk::run_detached(Task<Result<T>> operation, Semaphore& limit,
                                           uint64_t units, Deadline deadline) {
-  std::optional<Semaphore::Permit> permit = co_await limit.acquire(units, deadline);
+  std::optional<Semaphore::Permit> permit;
+  if (co_await operation_finished_.wait_until([this] { return !has_overdue_backlog(); }, deadline))
+    permit = co_await limit.acquire(units, deadline);
   if (!permit) {
     co_return make_error(ErrorCode::kOverloaded, "the queue of disk {} was full until the deadline",
                          store_->get_disk_index());
   }
   std::optional<Result<T>> result = co_await run_in_scope(
-      tasks_, run_with_permit(std::move(operation), std::move(*permit)), deadline);
+      tasks_, run_with_permit(std::move(operation), std::move(*permit), deadline), deadline);
   if (result) co_return std::move(*result);
   co_return make_error(ErrorCode::kDeadlineExceeded, "disk {} did not respond before the deadline",
                        store_->get_disk_index());
@@ -106,6 +122,12 @@ Task<Result<std::vector<std::optional<RangeSet>>>> StorageDisk::get_durable_rang
 
 Task<Result<void>> StorageDisk::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
   return run_detached(store_->delete_fragments(std::move(keys)), operation_slots_, 1, deadline);
+}
+
+Task<Result<void>> StorageDisk::discard_blocks(FragmentKey key, RangeSet blocks,
+                                               Deadline deadline) {
+  return run_detached(store_->discard_blocks(key, std::move(blocks)), operation_slots_, 1,
+                      deadline);
 }
 
 Result<void> StorageDisk::check_health() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "io/disk/stall_detector.h"
@@ -32,6 +33,7 @@ class StorageDisk {
   Task<Result<std::vector<std::optional<RangeSet>>>> get_durable_ranges(
       std::vector<FragmentKey> keys, bool is_index_only, Deadline deadline);
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
+  Task<Result<void>> discard_blocks(FragmentKey key, RangeSet blocks, Deadline deadline);
 
   FragmentStore& get_store() const { return *store_; }
   // False after an error of the disk, and while it has timed out.
@@ -48,6 +50,9 @@ class StorageDisk {
   template <typename T>
   Task<Result<T>> run_detached(Task<Result<T>> operation, Semaphore& limit, uint64_t units,
                                Deadline deadline);
+  template <typename T>
+  Task<T> run_with_permit(Task<T> operation, Semaphore::Permit permit, Deadline deadline);
+  bool has_overdue_backlog() const;
   void handle_timeout_change();
 
   Runtime& runtime_;
@@ -57,6 +62,9 @@ class StorageDisk {
   StallDetector stall_detector_;
   Semaphore read_memory_;
   Semaphore operation_slots_;
+  // Of the detached operations that are running.
+  std::multiset<Deadline> operation_deadlines_;
+  WaitQueue operation_finished_;
   std::optional<RateLimiter> scrub_rate_limiter_;
   TaskScope tasks_;
 };

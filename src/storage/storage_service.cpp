@@ -113,6 +113,7 @@ class DiskStorageService final : public StorageService {
     register_method(server, kRebuildFragment, &DiskStorageService::handle_rebuild);
     register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
     register_method(server, kDropBlocks, &DiskStorageService::handle_drop_blocks);
+    register_method(server, kDiscardBlocks, &DiskStorageService::handle_discard_blocks);
     register_method(server, kListFragments, &DiskStorageService::handle_list);
     register_method(server, kGetBlockDigests, &DiskStorageService::handle_get_block_digests);
     register_method(server, kSurveyDamage, &DiskStorageService::handle_survey_damage);
@@ -352,15 +353,28 @@ class DiskStorageService final : public StorageService {
     co_return proto::Empty();
   }
 
+  Result<void> check_lineage(FragmentKey key, uint64_t lineage) const {
+    const proto::GroupRecord* owner = view_.find_group(get_segment_owner(key.segment_id));
+    if (owner == nullptr || lineage >= owner->lineage()) return {};
+    return make_error(ErrorCode::kConflict, "partition {} has lineage {}, the request has {}",
+                      owner->group_id(), owner->lineage(), lineage);
+  }
+
+  Task<Result<proto::Empty>> handle_discard_blocks(proto::DiscardBlocksRequest request,
+                                                   RequestContext context) {
+    QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request.fragment()));
+    QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, parse_ranges(request.ranges()));
+    QFS_CO_RETURN_IF_ERROR(check_lineage(key, request.lineage()));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await disks_.discard_blocks(key, get_complete_blocks(ranges), context.deadline));
+    co_return proto::Empty();
+  }
+
   Task<Result<proto::Empty>> handle_delete(proto::DeleteFragmentsRequest request,
                                            RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(std::vector<FragmentKey> keys, parse_keys(request.fragments()));
-    for (const FragmentKey& key : keys) {
-      const proto::GroupRecord* owner = view_.find_group(get_segment_owner(key.segment_id));
-      if (owner == nullptr || request.lineage() >= owner->lineage()) continue;
-      co_return make_error(ErrorCode::kConflict, "partition {} has lineage {}, the request has {}",
-                           owner->group_id(), owner->lineage(), request.lineage());
-    }
+    for (const FragmentKey& key : keys)
+      QFS_CO_RETURN_IF_ERROR(check_lineage(key, request.lineage()));
     QFS_CO_RETURN_IF_ERROR(co_await disks_.delete_fragments(keys, context.deadline));
     co_return proto::Empty();
   }

@@ -25,6 +25,8 @@ class File {
   // Returns the number of bytes read, which is short only at the end of the file.
   virtual Result<size_t> read(uint64_t offset, std::span<char> destination) = 0;
   virtual Result<void> write(uint64_t offset, std::string_view bytes) = 0;
+  // Frees the space of the bytes, which then read as zeros. The size of the file stays.
+  virtual Result<void> punch_hole(uint64_t offset, uint64_t length) = 0;
   virtual Result<void> sync() = 0;
   virtual Result<uint64_t> get_size() = 0;
 

@@ -1,5 +1,6 @@
 #include "io/disk/local_disk.h"
 
+#include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
@@ -178,6 +179,13 @@ class LocalFile final : public File {
 
   Result<void> write(uint64_t offset, std::string_view bytes) override {
     return write_with_flags(offset, bytes, 0);
+  }
+
+  Result<void> punch_hole(uint64_t offset, uint64_t length) override {
+    return check_system_call(
+        ::fallocate(descriptor_.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
+                    length),
+        "fallocate", path_);
   }
 
   Result<void> sync() override {

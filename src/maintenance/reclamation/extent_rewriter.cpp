@@ -79,6 +79,13 @@ Task<Result<void>> ExtentRewriter::finish_batches() {
   co_return batch_result_;
 }
 
+Task<void> ExtentRewriter::reset_batches() {
+  co_await batch_tasks_.join();
+  batch_.clear();
+  batch_bytes_ = 0;
+  batch_result_ = {};
+}
+
 Task<bool> ExtentRewriter::is_cluster_busy() {
   const Result<proto::CopyExtentsResponse> response = co_await call_copier(/*copier_index=*/0, {});
   co_return !response || response->is_node_busy();

@@ -38,6 +38,8 @@ class ExtentRewriter {
   Task<Result<void>> add_extent(InodeId inode_id, FileExtent extent);
   // Starts the last batch and waits for all.
   Task<Result<void>> finish_batches();
+  // Waits for the running batches, and forgets their error and the extents that have not started.
+  Task<void> reset_batches();
   // Asks one storage node whether its clients keep it busy. One that does not answer counts as
   // busy.
   Task<bool> is_cluster_busy();

@@ -192,7 +192,8 @@ Task<Result<void>> merge_aged_files(const LeaderContext& context, ExtentRewriter
           co_await merge_file(context, rewriter, budget, hint, /*is_hot=*/false));
     }
     QFS_CO_RETURN_IF_ERROR(co_await rewriter.finish_batches());
-    if (budget.is_exhausted()) break;
+    // A file that was skipped for a backup has no hint any more, so only the cursor finds it again.
+    if (budget.is_exhausted() || budget.has_refused_retained_run()) break;
     proto::PartitionCommand command;
     command.set_raise_merge_cursor(page.inodes().rbegin()->inode_id() + 1);
     QFS_CO_RETURN_IF_ERROR(co_await propose_command(

@@ -144,7 +144,10 @@ void Reclaimer::start_rewrites() {
 Task<bool> Reclaimer::wait_for_rewrite_pass(bool may_use_reserve) {
   co_await space_.sleep_for_scaled_delay(
       context_.runtime.add_jitter(context_.options.reclamation_interval));
-  co_return has_enough_nodes(may_use_reserve);
+  // Without a reserve, compaction frees garbage in place.
+  co_return has_enough_nodes(may_use_reserve) ||
+      (may_use_reserve && std::ranges::any_of(context_.view.get_map()->nodes(),
+                                              &proto::NodeRecord::is_reserve_exhausted));
 }
 
 Task<void> Reclaimer::merge_periodically() {

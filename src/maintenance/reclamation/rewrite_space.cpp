@@ -61,7 +61,10 @@ bool MergeBudget::try_acquire_run(const proto::ClusterMap& map, std::span<const 
         return get_segment_epoch(extent.segment_id) <= retained_epoch;
       });
   const uint64_t length = run.back().get_end() - run.front().file_offset;
-  if (may_be_retained && length > retained_byte_limit_ && byte_limit_ > 0) return false;
+  if (may_be_retained && length > retained_byte_limit_ && byte_limit_ > 0) {
+    has_refused_retained_run_ = true;
+    return false;
+  }
   is_exhausted_ = copied_bytes_ + length > (may_be_retained ? retained_byte_limit_ : byte_limit_);
   if (!is_exhausted_) copied_bytes_ += length;
   return !is_exhausted_;

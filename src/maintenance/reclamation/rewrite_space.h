@@ -31,6 +31,7 @@ class MergeBudget {
   bool try_acquire_run(const proto::ClusterMap& map, std::span<const FileExtent> run);
   // True once a run was refused that a later pass should merge. Other refusals are for backups.
   bool is_exhausted() const { return is_exhausted_; }
+  bool has_refused_retained_run() const { return has_refused_retained_run_; }
 
  private:
   uint64_t byte_limit_;
@@ -38,6 +39,7 @@ class MergeBudget {
   uint64_t map_version_ = 0;
   uint64_t copied_bytes_ = 0;
   bool is_exhausted_ = false;
+  bool has_refused_retained_run_ = false;
 };
 
 }  // namespace quorumfs

@@ -3,10 +3,13 @@
 #include "cluster/capacity.h"
 #include "cluster/placement.h"
 #include "common/stripe_geometry.h"
+#include "io/runtime/concurrent_loop.h"
+#include "maintenance/reclamation/block_discard.h"
 #include "maintenance/reclamation/rewrite_space.h"
 #include "maintenance/reclamation/swap_confirmation.h"
 #include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_service.h"
+#include "protocol/fragment_layout.h"
 
 namespace quorumfs {
 
@@ -15,6 +18,15 @@ constexpr size_t kCandidatePageLength = 512;
 // The data that compaction stores twice, because backups keep its old segments, is limited to this
 // share of the writable space.
 constexpr uint64_t kMaxDuplicationPercent = 25;
+// A reader restarts only if a whole segment is gone. Reads that have the extents from before an
+// overwrite or a swap have ended after the default `client.operation_timeout_ms`.
+constexpr Duration kDiscardDelay = 10s;
+constexpr Duration kDiscardWaitTimeout = 1min;
+constexpr Duration kDiscardPollInterval = 50ms;
+// For heartbeats to report the freed space.
+constexpr Duration kMapUpdateDelay = 2s;
+// Other partitions copy into the same reserve.
+constexpr uint64_t kPrefixDivisor = 4;
 
 bool has_repair_space(const proto::ClusterMap& map) {
   return get_rewrite_byte_limit(map, RewritePurpose::kRestoreRedundancy) > 0;
@@ -32,28 +44,133 @@ Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epo
     std::erase_if(segment_ids, [&](SegmentId segment_id) { return segment_id >= end_id; });
     if (segment_ids.empty()) co_return errors.empty() ? space_result : get_first_error(errors);
     start_id = segment_ids.back() + 1;
-    const bool is_busy = scope == Scope::kIdleSegments && co_await rewriter.is_cluster_busy();
-    auto candidates = co_await load_candidates(std::move(segment_ids), scope);
-    const CompactionPolicy policy = context_.get_compaction_policy();
-    const int64_t wall_time_ns = context_.runtime.get_wall_time_ns();
-    std::erase_if(candidates, [&](const auto& record) {
-      return is_busy && policy.is_deferrable(record, wall_time_ns);
-    });
-    for (const std::vector<SegmentId>& group :
-         policy.select_groups(candidates, wall_time_ns, scope == Scope::kAllSegments)) {
-      std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
-      if (segments.empty()) continue;
-      QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
-      QFS_CO_ASSIGN_OR_RETURN(
-          segments, co_await select_affordable_segments(std::move(segments), space_result));
-      if (segments.empty()) continue;
-      QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter, errors));
-      // The next pass selects again.
-      if (scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy())
-        co_return get_first_error(errors);
+    bool is_pass_ended = false;
+    Result<void> result;
+    do {
+      result = co_await compact_page(segment_ids, scope, rewriter, errors, is_pass_ended);
+      if (!has_error(result, ErrorCode::kNoSpace)) break;
+      co_await rewriter.reset_batches();
+    } while (co_await discard_garbage(segment_ids, scope) ||
+             (co_await rewrite_segment_prefix(segment_ids, scope, rewriter, errors) &&
+              co_await discard_garbage(segment_ids, scope)));
+    if (has_error(result, ErrorCode::kNoSpace)) {
+      space_result = std::move(result);
+    } else if (!result) {
+      co_return result;
     }
+    if (is_pass_ended) co_return get_first_error(errors);
     co_await context_.runtime.yield();
   }
+}
+
+Task<Result<void>> SegmentCompactor::compact_page(const std::vector<SegmentId>& segment_ids,
+                                                  Scope scope, ExtentRewriter& rewriter,
+                                                  PartitionErrors& errors, bool& is_pass_ended) {
+  const bool is_busy = scope == Scope::kIdleSegments && co_await rewriter.is_cluster_busy();
+  auto candidates = co_await load_candidates(segment_ids, scope);
+  const CompactionPolicy policy = context_.get_compaction_policy();
+  const int64_t wall_time_ns = context_.runtime.get_wall_time_ns();
+  std::erase_if(candidates, [&](const auto& record) {
+    return is_busy && policy.is_deferrable(record, wall_time_ns);
+  });
+  Result<void> space_result;
+  for (const std::vector<SegmentId>& group :
+       policy.select_groups(candidates, wall_time_ns, scope == Scope::kAllSegments)) {
+    std::vector<ReferenceQuery> segments = co_await select_reachable_segments(group, errors);
+    if (segments.empty()) continue;
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_space());
+    QFS_CO_ASSIGN_OR_RETURN(segments,
+                            co_await select_affordable_segments(std::move(segments), space_result));
+    if (segments.empty()) continue;
+    QFS_CO_RETURN_IF_ERROR(co_await rewrite_segments(std::move(segments), rewriter, errors));
+    // The next pass selects again.
+    is_pass_ended =
+        scope == Scope::kIdleSegments && !is_busy && co_await rewriter.is_cluster_busy();
+    if (is_pass_ended) break;
+  }
+  co_return space_result;
+}
+
+Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_discard_candidates(
+    std::vector<SegmentId> segment_ids, Scope scope) {
+  auto records = co_await load_candidates(std::move(segment_ids), scope);
+  const CompactionPolicy policy = context_.get_compaction_policy();
+  std::erase_if(records, [&](const proto::SegmentRecord& record) {
+    return !policy.is_sparse(record, record.live_bytes()) ||
+           !can_discard_blocks(context_, record) ||
+           !marker_.get_retention()
+                .list_holders(record, context_.view.get_map()->backup_retention())
+                .empty();
+  });
+  co_return records;
+}
+
+Task<bool> SegmentCompactor::discard_garbage(const std::vector<SegmentId>& segment_ids,
+                                             Scope scope) {
+  const auto records = co_await load_discard_candidates(segment_ids, scope);
+  std::map<SegmentId, RangeSet> garbage;
+  co_await run_concurrently(records.size(), [&](size_t index) -> Task<void> {
+    const SegmentId segment_id = records[index].layout().segment_id();
+    const Result<RangeSet> blocks = co_await list_unreferenced_blocks(context_, segment_id);
+    if (blocks && !blocks->get_intersection(get_stored_ranges(segment_id)).empty())
+      garbage[segment_id] = *blocks;
+  });
+  if (garbage.empty()) co_return false;
+  co_await context_.runtime.sleep_for(kDiscardDelay);
+
+  const auto count_stored_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const auto& entry : garbage)
+      byte_count += get_stored_ranges(entry.first).get_total_length();
+    return byte_count;
+  };
+  const uint64_t earlier_bytes = count_stored_bytes();
+  for (const auto& [segment_id, blocks] : garbage) monitor_.request_discard(segment_id, blocks);
+  const Deadline deadline = context_.runtime.get_time() + kDiscardWaitTimeout;
+  for (const auto& entry : garbage) {
+    while (monitor_.has_pending_discard(entry.first)) {
+      if (context_.runtime.get_time() >= deadline) co_return false;
+      co_await context_.runtime.sleep_for(kDiscardPollInterval);
+    }
+  }
+  co_await context_.runtime.sleep_for(kMapUpdateDelay);
+  co_return count_stored_bytes() < earlier_bytes;
+}
+
+RangeSet SegmentCompactor::get_stored_ranges(SegmentId segment_id) const {
+  const auto record = context_.table.find_segment(segment_id);
+  if (record && record->is_sealed())
+    return RangeSet::from_proto(record->sealed_ranges()).value_or(RangeSet());
+  const auto tracked = monitor_.get_tracked_segments().find(segment_id);
+  return tracked != monitor_.get_tracked_segments().end() ? tracked->second.health.found_ranges
+                                                          : RangeSet();
+}
+
+Task<bool> SegmentCompactor::rewrite_segment_prefix(const std::vector<SegmentId>& segment_ids,
+                                                    Scope scope, ExtentRewriter& rewriter,
+                                                    PartitionErrors& errors) {
+  const auto records = co_await load_discard_candidates(segment_ids, scope);
+  if (records.empty() || !co_await wait_for_space()) co_return false;
+  const auto get_live_share = [](const proto::SegmentRecord& record) {
+    return static_cast<double>(record.live_bytes()) / get_stored_bytes(record);
+  };
+  const SegmentId segment_id =
+      std::ranges::min_element(records, {}, get_live_share)->layout().segment_id();
+  std::vector<ReferenceQuery> segments =
+      co_await select_reachable_segments(std::vector(1, segment_id), errors);
+  const Result<SegmentReferences> references =
+      co_await context_.shared.references.collect_segment_references(segment_id);
+  if (segments.empty() || !references || references->ranges.empty()) co_return false;
+  const uint64_t fragment_bytes =
+      get_rewrite_byte_limit(*context_.view.get_map(), RewritePurpose::kFreeSpace) /
+      kDataShardCount / kPrefixDivisor;
+  const RangeSet prefix =
+      split_ranges(references->ranges, std::max(fragment_bytes, kBlockLength), SIZE_MAX).front();
+  const uint64_t earlier_bytes = rewriter.get_rewritten_bytes();
+  std::ignore = co_await rewrite_segments(std::move(segments), rewriter, errors,
+                                          prefix.get_ranges().back().end);
+  co_await rewriter.reset_batches();
+  co_return rewriter.get_rewritten_bytes() > earlier_bytes;
 }
 
 Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
@@ -89,9 +206,11 @@ Task<Result<void>> SegmentCompactor::wait_for_space() {
   QFS_CO_RETURN_IF_ERROR(co_await sweeper_.wait_for_deletions_on_full_nodes());
   const auto node_count =
       std::ranges::count_if(context_.view.get_map()->nodes(), [](const proto::NodeRecord& node) {
-        return node.has_storage_role() && !node.is_reserve_exhausted();
+        return node.has_storage_role() && node.state() != proto::NODE_STATE_DEAD &&
+               !node.is_reserve_exhausted();
       });
-  if (node_count < kShardCount) {
+  if (node_count < kShardCount && std::ranges::any_of(context_.view.get_map()->nodes(),
+                                                      &proto::NodeRecord::is_reserve_exhausted)) {
     co_return make_error(ErrorCode::kNoSpace,
                          "{} storage nodes have space left in their reserve; compaction needs {}",
                          node_count, kShardCount);
@@ -188,7 +307,8 @@ Task<void> SegmentCompactor::confirm_partitions(const std::vector<ReferenceQuery
 
 Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery> segments,
                                                       ExtentRewriter& rewriter,
-                                                      PartitionErrors& errors) {
+                                                      PartitionErrors& errors,
+                                                      uint64_t end_offset) {
   std::vector<SegmentId> segment_ids;
   std::map<PartitionId, std::vector<SegmentId>> segment_ids_by_partition;
   for (const ReferenceQuery& segment : segments) {
@@ -204,6 +324,7 @@ Task<Result<void>> SegmentCompactor::rewrite_segments(std::vector<ReferenceQuery
       QFS_CO_ASSIGN_OR_RETURN(const proto::GetLiveRangesResponse page, co_await cursor.read_page());
       for (const proto::SegmentUsage& usage : page.segments()) {
         for (const proto::FileExtent& reference : usage.extents()) {
+          if (reference.extent().fragment_offset() >= end_offset) continue;
           QFS_CO_RETURN_IF_ERROR(co_await rewriter.add_extent(
               reference.inode_id(), FileExtent::from_proto(reference.extent())));
         }

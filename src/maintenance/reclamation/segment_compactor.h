@@ -16,8 +16,8 @@ class SegmentCompactor {
     kAllSegments,
   };
 
-  SegmentCompactor(const LeaderContext& context, const SegmentMonitor& monitor,
-                   SegmentMarker& marker, FragmentSweeper& sweeper)
+  SegmentCompactor(const LeaderContext& context, SegmentMonitor& monitor, SegmentMarker& marker,
+                   FragmentSweeper& sweeper)
       : context_(context), monitor_(monitor), marker_(marker), sweeper_(sweeper) {}
 
   // Makes one pass over the candidates that are closed and were opened before `end_epoch`. The
@@ -25,6 +25,21 @@ class SegmentCompactor {
   Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
 
  private:
+  // Sets `is_pass_ended` if the cluster has become busy. Errors: kNoSpace if a sparse segment is
+  // left for lack of space.
+  Task<Result<void>> compact_page(const std::vector<SegmentId>& segment_ids, Scope scope,
+                                  ExtentRewriter& rewriter, PartitionErrors& errors,
+                                  bool& is_pass_ended);
+  // Frees the garbage of the sparse segments in place. Returns true if any of them has shrunk.
+  Task<bool> discard_garbage(const std::vector<SegmentId>& segment_ids, Scope scope);
+  RangeSet get_stored_ranges(SegmentId segment_id) const;
+  // Copies as much of one sparse segment as fits, so that discard_garbage() can free it. Returns
+  // true if it has copied any.
+  Task<bool> rewrite_segment_prefix(const std::vector<SegmentId>& segment_ids, Scope scope,
+                                    ExtentRewriter& rewriter, PartitionErrors& errors);
+  // Returns those of load_candidates() that are sparse, have no holder and allow a discard.
+  Task<std::vector<proto::SegmentRecord>> load_discard_candidates(
+      std::vector<SegmentId> segment_ids, Scope scope);
   // Also removes the segments that turned out not to be candidates from the index.
   Task<std::vector<proto::SegmentRecord>> load_candidates(std::vector<SegmentId> segment_ids,
                                                           Scope scope);
@@ -44,11 +59,13 @@ class SegmentCompactor {
   // Calls confirm_swaps() for the partitions that may refer to `segments`.
   Task<void> confirm_partitions(const std::vector<ReferenceQuery>& segments,
                                 PartitionErrors& errors);
+  // Copies the stripes that start before the fragment offset `end_offset`.
   Task<Result<void>> rewrite_segments(std::vector<ReferenceQuery> segments,
-                                      ExtentRewriter& rewriter, PartitionErrors& errors);
+                                      ExtentRewriter& rewriter, PartitionErrors& errors,
+                                      uint64_t end_offset = UINT64_MAX);
 
   const LeaderContext& context_;
-  const SegmentMonitor& monitor_;
+  SegmentMonitor& monitor_;
   SegmentMarker& marker_;
   FragmentSweeper& sweeper_;
 };

@@ -52,6 +52,8 @@ struct SegmentHealth {
   std::map<uint32_t, IncompleteFragment> incomplete_fragments;
   // Where rebalancing moves a fragment. Reset if that fails or the segment needs repair.
   std::optional<proto::FragmentLocation> move_target;
+  // Garbage that the next check frees in place, if it is still unreferenced.
+  RangeSet blocks_to_discard;
   // A fragment must move and no node can take it, as of the last check.
   std::optional<uint32_t> blocked_shard_index;
   uint64_t recoverable_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "maintenance/partition_calls.h"
+#include "maintenance/reclamation/block_discard.h"
 #include "maintenance/reclamation/compaction_policy.h"
 #include "metadata/segments/segment_holders.h"
 #include "metadata/segments/segment_layout.h"
@@ -162,6 +163,17 @@ void SegmentMonitor::check_unsealed_segments() {
 void SegmentMonitor::request_move(SegmentId segment_id, const proto::FragmentLocation& target) {
   if (TrackedSegment* segment = track_segment(segment_id)) segment->health.move_target = target;
   request_check(segment_id);
+}
+
+void SegmentMonitor::request_discard(SegmentId segment_id, RangeSet blocks) {
+  if (TrackedSegment* segment = track_segment(segment_id))
+    segment->health.blocks_to_discard = std::move(blocks);
+  request_check(segment_id);
+}
+
+bool SegmentMonitor::has_pending_discard(SegmentId segment_id) const {
+  const auto entry = segments_.find(segment_id);
+  return entry != segments_.end() && !entry->second.health.blocks_to_discard.empty();
 }
 
 void SegmentMonitor::check_incomplete_segments(NodeId node_id) {
@@ -359,7 +371,16 @@ Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
   segment.is_check_requested = false;
   segment.due_time = kNoDeadline;
   if (check_observer_) check_observer_(segment_id);
-  const std::optional<Duration> delay = co_await check_segment(segment_id, segment.health);
+  if (!segment.health.blocks_to_discard.empty()) {
+    if (const Result<void> result = co_await discard_requested_blocks(segment_id, segment.health);
+        !result) {
+      QFS_LOG_INFO("segment_id={:016x}: a discard failed and will be repeated: {}", segment_id,
+                   format_error(result.error()));
+    }
+  }
+  std::optional<Duration> delay = co_await check_segment(segment_id, segment.health);
+  if (!delay && !segment.health.blocks_to_discard.empty())
+    delay = context_.options.check_interval * kStalledIntervalFactor;
   --queue.running_count;
   queues_changed_.notify_all();
   segment.is_checking = false;
@@ -372,6 +393,27 @@ Task<void> SegmentMonitor::run_check(SegmentId segment_id, CheckQueue& queue) {
     segments_.erase(segment_id);
     verifier_.forget_segment(segment_id);
   }
+}
+
+Task<Result<void>> SegmentMonitor::discard_requested_blocks(SegmentId segment_id,
+                                                            SegmentHealth& health) {
+  const RangeSet requested_blocks = health.blocks_to_discard;
+  // A recovery can have returned references since the request.
+  QFS_CO_ASSIGN_OR_RETURN(RangeSet blocks, co_await list_unreferenced_blocks(context_, segment_id));
+  blocks = blocks.get_intersection(requested_blocks);
+  const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
+  if (record && !blocks.empty() && can_discard_blocks(context_, *record)) {
+    // A backup that starts after the query of the references cannot refer to `blocks`.
+    QFS_CO_ASSIGN_OR_RETURN(
+        const bool is_retained,
+        co_await retention_batcher_.submit_item(0, std::pair(*record, false)).take_answer());
+    if (!is_retained) {
+      health.found_ranges.remove(blocks);
+      QFS_CO_RETURN_IF_ERROR(co_await discard_blocks(context_, *record, std::move(blocks)));
+    }
+  }
+  health.blocks_to_discard.remove(requested_blocks);
+  co_return {};
 }
 
 Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id,

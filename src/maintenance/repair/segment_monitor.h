@@ -40,6 +40,10 @@ class SegmentMonitor {
   // Like request_check(). If that check finds the segment complete, the fragment with the
   // shard index of `target` is relocated there.
   void request_move(SegmentId segment_id, const proto::FragmentLocation& target);
+  // Like request_check(). That check first discards those of `blocks` that no file or backup refers
+  // to, so that no seal records them again. Later checks repeat it after an error.
+  void request_discard(SegmentId segment_id, RangeSet blocks);
+  bool has_pending_discard(SegmentId segment_id) const;
   // Checks the segments whose last check had no answer from `node_id`, which is up again.
   void check_incomplete_segments(NodeId node_id);
   // True if the segment was checked after the last request, and any leader knows what it lacks.
@@ -86,6 +90,7 @@ class SegmentMonitor {
 
   AdmissionQueue::TurnAwaiter wait_for_turn();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
+  Task<Result<void>> discard_requested_blocks(SegmentId segment_id, SegmentHealth& health);
   // Returns the delay until the next check, or nullopt if the segment needs none.
   Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
   Task<void> settle_referenced_ranges(const proto::SegmentRecord& record,

@@ -135,7 +135,9 @@ TEST_P(FullClusterTest, CompactionAvoidsNodesWhoseReserveIsExhausted) {
   const Result<ReclamationSummary> summary = run_reclamation();
   if (node_count == 14) {
     EXPECT_TRUE(is_error(summary, ErrorCode::kNoSpace));
-    EXPECT_EQ(get_stored_bytes(), stored_bytes);
+    // The garbage is freed in place, which is less than these nodes lack.
+    EXPECT_LT(get_stored_bytes(), stored_bytes * 7 / 10);
+    EXPECT_EQ(get_metric("compaction_written_bytes_total"), 0);
   } else {
     EXPECT_TRUE(is_ok(summary));
     EXPECT_LT(get_stored_bytes(), stored_bytes * 6 / 10);

@@ -1,7 +1,10 @@
 // Merging and compaction leave space to clients and to each other.
+#include <gmock/gmock.h>
+
 #include "cluster/placement.h"
+#include "protocol/controller_methods.h"
+#include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -61,6 +64,55 @@ TEST_F(RewriteSpaceTest, MergingDoesNotFillAClusterWithARetainedBackup) {
   EXPECT_TRUE(are_backups_intact());
 }
 
+TEST_F(RewriteSpaceTest, RewritesAfterDamageDoNotFillAClusterWithARetainedBackup) {
+  options_.node.maintenance.is_compaction_enabled = false;
+  write_logs_and_tiles(60);
+  create_backup();
+  for (PartitionId owner = 0; owner < kPartitionCount; ++owner) {
+    proto::ReportDamageRequest request;
+    request.set_needs_rewrite(true);
+    const proto::ScanSegmentsResponse page = call_group(owner, kScanSegments);
+    for (const proto::SegmentRecord& record : page.segments())
+      request.add_segment_ids(record.layout().segment_id());
+    call_group(owner, kReportDamage, request);
+  }
+  EXPECT_LT(measure_peak_stored_bytes(8min), kClientBytes * 3 / 4);
+  EXPECT_GT(get_metric("compaction_written_bytes_total"), 0);
+  EXPECT_TRUE(are_backups_intact());
+}
+
+TEST_F(RewriteSpaceTest, RepairThatFitsOnNoNodeIsReportedAndFinishesAfterADelete) {
+  options_.node.storage.capacity_bytes = 2 << 20;
+  start_cluster(kShardCount);
+  for (int i = 0; i < 60; ++i) append_to_file(std::to_string(i % 3), 256 << 10);
+  get_value(run_reclamation());
+  // The only target has space for half of the lost fragments.
+  SimulatedDisk& disk = cluster_->get_host(cluster_->add_node()).get_disk();
+  const DiskUsage usage = get_value(disk.get_usage());
+  disk.set_capacity(usage.capacity_bytes - usage.available_bytes +
+                    options_.node.storage.journal_bytes + (900 << 10));
+  simulator_.run_for(20s);
+  crash_nodes({kMetadataNodeCount});
+  simulator_.run_for(8min);
+  EXPECT_EQ(get_status().lowest_shard_count(), kShardCount - 1);
+  EXPECT_FALSE(wait_for_backfill(30s));
+  remove_file("0");
+  remove_file("1");
+  simulator_.run_for(5min);
+  EXPECT_TRUE(is_ok(wait_for_backfill(5min)));
+  EXPECT_TRUE(are_files_intact());
+}
+
+TEST_F(RewriteSpaceTest, FilesThatWereSkippedForABackupAreMergedAfterItsRelease) {
+  options_.node.maintenance.sweep_period = 10min;
+  write_logs_and_tiles(70);
+  create_backup();
+  simulator_.run_for(10min);
+  ASSERT_EQ(get_inspection("log0").extents.size(), 40);
+  release_backups();
+  EXPECT_TRUE(wait_until([&] { return get_inspection("log0").extents.size() < 16; }, 5min));
+}
+
 TEST(SegmentByteLimitTest, FragmentFitsIntoTheReserveOfTheSmallestNeededNode) {
   proto::ClusterMap map;
   map.set_partition_count(1);
@@ -71,26 +123,86 @@ TEST(SegmentByteLimitTest, FragmentFitsIntoTheReserveOfTheSmallestNeededNode) {
   EXPECT_GT(get_segment_byte_limit(map) / kDataShardCount, (1 << 30) / 2);
 }
 
-// Release 0.6.0 wrote such segments if one node was much smaller than the others.
-TEST_F(RewriteSpaceTest, SegmentThatExceedsTheReserveOfAFullClusterIsCompacted) {
-  start_cluster(kShardCount);
-  for (int i = 0; i < 60; ++i) append_to_file(std::to_string(i % 3), 256 << 10);
-  get_value(run_reclamation());
-  simulator_.run_for(30s);
-  const uint64_t stored_bytes = get_stored_bytes();
-  SimulatedDisk& disk = cluster_->get_host(kMetadataNodeCount).get_disk();
-  const DiskUsage usage = get_value(disk.get_usage());
-  disk.set_capacity(usage.capacity_bytes - usage.available_bytes +
-                    options_.node.storage.journal_bytes + stored_bytes / kShardCount / 10);
-  simulator_.run_for(30s);
+// Release 0.6.0 used up the reserve, and wrote segments that exceed the reserve of a small node.
+class ExhaustedReserveTest : public MaintenanceFixture {
+ protected:
+  // Interleaves three files in one segment, and leaves one node `free_percent` of its fragment.
+  void fill_cluster(size_t write_length, uint64_t free_percent) {
+    options_.node.maintenance.is_compaction_enabled = false;
+    start_cluster(kShardCount);
+    for (size_t i = 0; i < (6 << 20) / write_length; ++i)
+      append_to_file(std::to_string(i % 3), write_length);
+    close_segments();
+    stored_bytes_ = get_stored_bytes();
+    SimulatedDisk& disk = cluster_->get_host(kMetadataNodeCount).get_disk();
+    const DiskUsage usage = get_value(disk.get_usage());
+    disk.set_capacity(usage.capacity_bytes - usage.available_bytes +
+                      options_.node.storage.journal_bytes +
+                      stored_bytes_ / kShardCount * free_percent / 100);
+    simulator_.run_for(30s);
+  }
+
+  void close_segments() {
+    call_group(kControllerGroupId, kRaiseEpoch);
+    simulator_.run_for(2min);
+  }
+
+  void expect_recovery() {
+    EXPECT_TRUE(is_ok(run_reclamation()));
+    EXPECT_LT(get_stored_bytes(), stored_bytes_ * 3 / 4);
+    simulator_.run_for(30s);
+    append_to_file("new", 100'000);
+    // No freed range counts as lost data of a later backup.
+    create_backup();
+    EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+    EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+    crash_nodes({kMetadataNodeCount + 1, kMetadataNodeCount + 2, kMetadataNodeCount + 3,
+                 kMetadataNodeCount + 4});
+    EXPECT_TRUE(are_files_intact());
+  }
+
+  uint64_t stored_bytes_ = 0;
+};
+
+TEST_F(ExhaustedReserveTest, GarbageIsFreedWithoutAnySpace) {
+  fill_cluster(256 << 10, /*free_percent=*/0);
   remove_file("0");
-  simulator_.run_for(5min);
-  const Result<ReclamationSummary> result = run_reclamation();
-  EXPECT_LE(get_stored_bytes(), stored_bytes);
-  EXPECT_TRUE(are_files_intact());
-  EXPECT_TRUE(result || has_error(result, ErrorCode::kNoSpace));
-  check_known_issue(result.has_value(), "compaction needs space for a segment's live data",
-                    get_stored_bytes());
+  expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, SegmentThatExceedsTheReserveOfAFullClusterIsCompacted) {
+  fill_cluster(256 << 10, /*free_percent=*/10);
+  remove_file("0");
+  expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, SegmentWithoutAnUnreferencedBlockIsCompactedInParts) {
+  fill_cluster(20'000, /*free_percent=*/10);
+  remove_file("0");
+  expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, GarbageIsFreedWhileANodeIsDead) {
+  options_.node.controller.dead_timeout = 15s;
+  fill_cluster(256 << 10, /*free_percent=*/0);
+  crash_nodes({kMetadataNodeCount + 5});
+  remove_file("0");
+  simulator_.run_for(1min);
+  std::ignore = run_reclamation();
+  EXPECT_LT(get_stored_bytes(), stored_bytes_ * 3 / 4);
+  start_nodes({kMetadataNodeCount + 5});
+  simulator_.run_for(30s);
+  expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, DataOfABackupIsFreedOnlyAfterItsRelease) {
+  fill_cluster(256 << 10, /*free_percent=*/0);
+  create_backup();
+  remove_file("0");
+  std::ignore = run_reclamation();
+  EXPECT_TRUE(are_backups_intact());
+  release_backups();
+  expect_recovery();
 }
 
 }  // namespace

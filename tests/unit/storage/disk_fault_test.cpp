@@ -5,7 +5,6 @@
 #include "storage/fragment_index.h"
 #include "storage_cluster.h"
 #include "support/disk_faults.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -128,8 +127,7 @@ TEST_F(DiskFaultTest, ReadErrorIsRememberedAcrossARestart) {
   stop_node();
   get_value(start_node());
   simulator.run_for(5min);
-  check_known_issue(!damaged_segments.empty(), "a restart forgets an unconfirmed read error",
-                    damaged_segments.size());
+  EXPECT_THAT(damaged_segments, ElementsAre(kKey.segment_id));
 }
 
 TEST_F(DiskFaultTest, ReadErrorDuringRecoveryKeepsAnAcknowledgedDirectWrite) {

@@ -1,0 +1,73 @@
+#include "maintenance/reclamation/block_discard.h"
+
+#include "io/runtime/concurrent_loop.h"
+#include "maintenance/repair/fragment_prober.h"
+#include "metadata/segments/segment_layout.h"
+#include "metadata/segments/segment_service.h"
+#include "protocol/fragment_layout.h"
+#include "protocol/storage_methods.h"
+#include "rpc/program_version.h"
+
+namespace quorumfs {
+namespace {
+
+constexpr Duration kDiscardTimeout = 20s;
+
+Task<Result<void>> shrink_sealed_ranges(const LeaderContext& context,
+                                        const proto::SegmentRecord& record,
+                                        const RangeSet& blocks) {
+  const SegmentId segment_id = record.layout().segment_id();
+  QFS_CO_ASSIGN_OR_RETURN(const RangeSet ranges, RangeSet::from_proto(record.sealed_ranges()));
+  if (ranges.get_intersection(blocks).empty()) co_return {};
+  proto::SegmentUpdate update = make_segment_update(segment_id);
+  *update.mutable_seal()->mutable_ranges() = ranges.get_difference(blocks).to_proto();
+  *update.mutable_seal()->mutable_checked_locations() = record.layout().locations();
+  QFS_CO_RETURN_IF_ERROR(co_await context.propose_update(std::move(update)));
+  const auto updated = context.table.find_segment(segment_id);
+  if (updated && get_sealed_fragment_bytes(*updated) == ranges.get_total_length())
+    co_return make_error(ErrorCode::kConflict, "the locations changed before the seal");
+  co_return {};
+}
+
+}  // namespace
+
+bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord& record) {
+  if (record.is_sealed() && record.layout().locations_size() > kShardCount) return false;
+  return std::ranges::all_of(record.layout().locations(), [&](const auto& location) {
+    if (!context.is_node_up(location.node_id())) return context.is_node_leaving(location.node_id());
+    return supports_version(context.view.find_node(location.node_id())->program_version(),
+                            kCorrectionsFeature.version);
+  });
+}
+
+Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context,
+                                                SegmentId segment_id) {
+  QFS_CO_ASSIGN_OR_RETURN(
+      const SegmentReferences references,
+      co_await context.shared.references.collect_segment_references(segment_id));
+  if (!references.is_closed || references.has_unconfirmed_swap) co_return RangeSet();
+  co_return get_complete_blocks(
+      RangeSet({0, kMaxFragmentLength}).get_difference(references.ranges));
+}
+
+Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
+                                  RangeSet blocks) {
+  QFS_CO_RETURN_IF_ERROR(co_await shrink_sealed_ranges(context, record, blocks));
+  const proto::SegmentLayout& layout = record.layout();
+  const auto send_request = [&](size_t index) -> Task<Result<void>> {
+    const proto::FragmentLocation& location = layout.locations(static_cast<int>(index));
+    const std::optional<Peer> peer = context.view.find_peer(location.node_id());
+    if (!context.is_node_up(location.node_id()) && context.is_node_leaving(location.node_id()))
+      co_return {};
+    proto::DiscardBlocksRequest request;
+    *request.mutable_fragment() = make_fragment_id(layout.segment_id(), location.shard_index());
+    request.set_lineage(context.replica.get_status().lineage());
+    *request.mutable_ranges() = blocks.to_proto();
+    QFS_CO_RETURN_IF_ERROR(co_await context.rpc_client.call(
+        *peer, kDiscardBlocks, request, context.runtime.get_time() + kDiscardTimeout));
+    co_return {};
+  };
+  co_return co_await run_until_error(layout.locations_size(), kMaxLocationCount, send_request);
+}
+
+}  // namespace quorumfs

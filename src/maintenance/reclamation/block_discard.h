@@ -1,0 +1,23 @@
+// Frees the garbage of a segment in place, for a cluster that has no space to compact it. See
+// docs/design/reclamation.md.
+#pragma once
+
+#include "common/range_set.h"
+#include "maintenance/leader_context.h"
+
+namespace quorumfs {
+
+// True if a seal would retire no location, and each node has kDiscardBlocks and is up, or will lose
+// its whole fragment to a relocation.
+bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord& record);
+
+// Returns the blocks that no file refers to. None qualify while a commit or a recovery could add a
+// reference. Errors: those of the reference queries.
+Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context, SegmentId segment_id);
+
+// Removes `blocks` from the sealed ranges, and then from all locations. No backup may hold the
+// segment, and no check of it may run meanwhile. Errors: those of the proposal and the calls.
+Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
+                                  RangeSet blocks);
+
+}  // namespace quorumfs
