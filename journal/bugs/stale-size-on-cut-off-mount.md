@@ -16,6 +16,4 @@
 
 **Cost.** 17 small requests per second from each mount with such a file. `statx` with `AT_STATX_DONT_SYNC` shows the raised size.
 
-**What remains.** A paused mount, a file that is mapped or open for writing on that mount, and a mount that reaches a voter but not the leader.
-
-**Test.** `test_cut_off_mount_does_not_end_reads_at_the_old_size` in `tests/cluster/mount/test_cut_off_mounts.py`.
+**What remained.** A paused mount, a file that is mapped or open for writing on that mount, and a mount that reaches a voter but not the leader. [Leases](stale-size-without-a-lease.md) replaced this probe.

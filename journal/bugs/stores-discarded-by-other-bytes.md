@@ -17,7 +17,25 @@ The leader acknowledges only after this mount has dropped the page, or has lost 
 
 **Cost.** Up to 256 MiB per mount while files are mapped and open for writing, and one request per merge.
 
-**What remains.** The page still fails with `EIO` if its mount was silent during the other write, after a change of leader or a takeover, or if its copy was evicted.
-It can also fail if the mount had to acknowledge early, because two mounts' page writes waited for each other. With two storing processes on each of two mounts, 8 of about 320 calls of `fsync` failed. None lost a byte silently.
+## The other cases
+
+The page still failed with `EIO` in five cases. With two storing processes on each of two mounts, 8 of about 320 calls of `fsync` failed.
+
+| Case | Fix |
+|---|---|
+| The copy was evicted | The mount records each page's extents, and reads the old data, which is immutable. The checksum verifies it |
+| A takeover | The successor gets those extents, and the lease |
+| Page writes of two mounts waited for each other, so one acknowledged before it had dropped the page | It [answers its page write early](sendfile-of-dirty-pages.md), and so drops the page first |
+| The mount was cut off | It takes the dirty pages from the kernel before its [lease](stale-size-without-a-lease.md) ends, which proves the order |
+| The leader changed | The same |
+
+A first version answered a page write early only after the commit of the page's previous one. Two mounts then waited for each other until the timeout, as the new test showed.
+The request that verified the watch could also be answered by a deposed leader. It now has a read barrier.
+
+**Cost.** About 20 MB more per GB of writable pages, by the size of the records. A writer still waits for up to 40 ms for another mount's write of the same page, which it would otherwise restart each time.
+
+**What remains.** A paused mount, and a page whose copy is evicted and whose old segment is reclaimed. Both give `EIO`.
+A merge after a pause is impossible. Let a page be `..`, and let another client write `b` to byte 0. One program has stored `a` to byte 1 before that, and needs `ba`. Another stores the record `.a` after the acknowledgement, and needs `.a`.
+`fuse_page_mkwrite` sends no request, so both give the mount the same single page write. The watchdog cannot take the pages in time either: `fuse_launder_folio` waits for the paused mount at the first dirty one.
 
 **Tests.** `tests/cluster/mount/test_page_merges.py`.

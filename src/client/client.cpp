@@ -91,10 +91,18 @@ Task<Result<WriteResult>> Client::write_file(FileHandle handle, uint64_t offset,
 }
 
 Task<Result<Buffer>> Client::read_file(FileHandle handle, uint64_t offset, uint64_t length,
-                                       std::vector<FileExtent>* extents) {
-  Result<Buffer> data = co_await components_->reader.read_file(handle, offset, length, extents);
+                                       std::vector<FileExtent>* extents, bool reads_ahead) {
+  Result<Buffer> data =
+      co_await components_->reader.read_file(handle, offset, length, extents, reads_ahead);
   if (data) components_->activity_reporter.record_read(data->size());
   co_return data;
+}
+
+Task<Result<Buffer>> Client::read_extents(std::vector<FileExtent> extents, Range range) {
+  std::vector<proto::Extent> messages;
+  for (const FileExtent& extent : extents) extent.copy_to_proto(messages.emplace_back());
+  return components_->data_path.read_data(std::move(messages), range.begin, range.get_length(),
+                                          components_->get_operation_deadline());
 }
 
 void Client::read_extents_ahead(std::vector<proto::Extent> extents) {

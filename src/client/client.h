@@ -34,6 +34,7 @@ class StateEncoder;
 class PublishedTreeCache;
 class WriterRegistry;
 struct FileExtent;
+struct Range;
 
 struct WriteOptions {
   SetIdBits set_id_bits = SetIdBits::kKeep;
@@ -47,6 +48,8 @@ struct WriteOptions {
   const std::vector<FileExtent>* expected_extents = nullptr;
   // A write with an unknown outcome waits until then for its settlement.
   Deadline settlement_deadline;
+  // If present, it receives the extents of a successful write that is not an append.
+  std::vector<FileExtent>* written_extents = nullptr;
 };
 
 // One session with a cluster, with its own connections, cluster map and segments. Operations name
@@ -80,7 +83,11 @@ class Client {
   // every write acknowledged before the call. Short only at the end of the file.
   // `extents`, if present, receives those of the result. Errors: kFileGone, kUnavailable.
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
-                                 std::vector<FileExtent>* extents = nullptr);
+                                 std::vector<FileExtent>* extents = nullptr,
+                                 bool reads_ahead = true);
+  // Returns the bytes that `range` had while it consisted of `extents`.
+  // Errors: kSegmentReclaimed, kUnavailable.
+  Task<Result<Buffer>> read_extents(std::vector<FileExtent> extents, Range range);
   // Starts to fetch the data of one small file's `extents`, which are sorted, into the cache.
   void read_extents_ahead(std::vector<proto::Extent> extents);
   // Keeps the file readable, after the end of its generation too, while the result exists. Call it

@@ -63,7 +63,7 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
       scope_(runtime) {}
 
 Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, uint64_t length,
-                                           std::vector<FileExtent>* extents) {
+                                           std::vector<FileExtent>* extents, bool reads_ahead) {
   if (length > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "read length {} exceeds the limit of {} bytes",
                          length, kMaxWriteLength);
@@ -74,7 +74,7 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   const Deadline deadline = start_time + options_.operation_timeout;
   for (int restart_count = 0;; ++restart_count) {
     const bool may_use_old_extents = restart_count == 0 && final_extents_.has_file(handle);
-    Result<Buffer> data = co_await read_one_version(handle, range, deadline, extents);
+    Result<Buffer> data = co_await read_one_version(handle, range, deadline, extents, reads_ahead);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
@@ -132,15 +132,15 @@ Task<Result<MappedRange>> FileReader::map_range(FileHandle handle, Range range, 
 }
 
 Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range, Deadline deadline,
-                                                  std::vector<FileExtent>* extents) {
+                                                  std::vector<FileExtent>* extents,
+                                                  bool reads_ahead) {
   QFS_CO_ASSIGN_OR_RETURN(MappedRange mapped, co_await map_range(handle, range, deadline));
   if (extents != nullptr) {
     extents->resize(mapped.extents.size());
     std::ranges::transform(mapped.extents, extents->begin(), FileExtent::from_proto);
   }
   if (mapped.range.get_length() == 0) co_return Buffer();
-  // The reader of the extents is about to replace them.
-  if (extents == nullptr) start_read_ahead(handle, mapped);
+  if (reads_ahead) start_read_ahead(handle, mapped);
   co_return co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
                                           mapped.range.get_length(), deadline);
 }

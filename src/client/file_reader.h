@@ -27,7 +27,7 @@ class FileReader {
              FinalExtentCache& final_extents, const ClientOptions& options);
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
-                                 std::vector<FileExtent>* extents);
+                                 std::vector<FileExtent>* extents, bool reads_ahead);
   void read_extents_ahead(std::vector<proto::Extent> extents);
 
   using RangeMapper = std::function<Task<Result<MappedRange>>(Range, Deadline)>;
@@ -40,7 +40,7 @@ class FileReader {
   // Errors: kConflict if the file was rewritten between two pages, and the second has no update.
   Task<Result<MappedRange>> map_range(FileHandle handle, Range range, Deadline deadline);
   Task<Result<Buffer>> read_one_version(FileHandle handle, Range range, Deadline deadline,
-                                        std::vector<FileExtent>* extents);
+                                        std::vector<FileExtent>* extents, bool reads_ahead);
   Task<void> fetch_into_cache(FileHandle handle, Range range, RangeMapper map_chunk,
                               Semaphore::Permit permit);
   Task<void> fetch_extents(MappedRange mapped, Semaphore::Permit permit);

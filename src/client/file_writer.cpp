@@ -250,6 +250,14 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
   commit.set_clears_set_id_bits(write.options.set_id_bits != SetIdBits::kKeep);
   commit.set_clears_set_group_id_bit(write.options.set_id_bits == SetIdBits::kClearAsNonMember);
   for (proto::Extent& extent : extents) *commit.add_extents() = std::move(extent);
+  if (std::vector<FileExtent>* written_extents = write.options.written_extents) {
+    written_extents->clear();
+    uint64_t offset = write.offset;
+    for (const proto::Extent& extent : commit.extents()) {
+      written_extents->emplace_back(FileExtent::from_proto(extent)).file_offset = offset;
+      offset += extent.length();
+    }
+  }
   if (write.options.expected_extents != nullptr) {
     commit.set_is_conditional(true);
     for (const FileExtent& extent : *write.options.expected_extents) {

@@ -172,7 +172,7 @@ Task<Result<void>> load_watched_files(PartitionService& partition,
   co_return {};
 }
 
-// It needs no read barrier, because the table notifies every command that is applied later.
+// A watch needs no read barrier, because the table notifies every command that is applied later.
 Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     Replica& replica, PartitionService& partition, proto::UpdateSessionRequest request,
     RequestContext request_context) {
@@ -185,6 +185,8 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
   }
   QFS_CO_ASSIGN_OR_RETURN(const RoutingHeader header,
                           decode_routing_header(request_context.payload));
+  if (request.verifies_leadership())
+    QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(request_context.deadline));
   if (request.awaits_status() && partition.find_leader() != nullptr) {
     if (const auto session =
             partition.find_leader()->get_sessions().find_session(request.client_id())) {
@@ -215,6 +217,8 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     table.update_watches(request, session, response);
     *response.mutable_status() = session.report_status();
     response.set_lock_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
+    if (request.verifies_leadership())
+      response.set_watch_timeout_ms(partition.get_context().options.watch_timeout / 1ms);
     response.set_is_relayed(header.is_relayed);
     co_return response;
   }

@@ -242,22 +242,22 @@ Task<Result<proto::UpdateSessionResponse>> SessionSet::send_request(
   request.set_client_id(metadata_.get_client_id());
   // Its latency must not count as that of a commit.
   const GroupCallOptions options{.is_long_running = true};
-  QFS_CO_ASSIGN_OR_RETURN(
-      proto::UpdateSessionResponse response,
-      co_await metadata_.send_renewal(partition_id, kUpdateSession, request,
-                                      runtime_.get_time() + kRequestTimeout, options));
-  if (!response.has_status()) {
+  Result<proto::UpdateSessionResponse> response = co_await metadata_.send_renewal(
+      partition_id, kUpdateSession, request, runtime_.get_time() + kRequestTimeout, options);
+  Session& session = sessions_[partition_id];
+  session.is_read_only = response && !response->has_status();
+  if (!response) co_return response;
+  if (session.is_read_only) {
     if (watch_handler_ != nullptr) watch_handler_->handle_read_only_partition(partition_id);
     co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
   }
-  Session& session = sessions_[partition_id];
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
     session.received_change_ids.erase(change_id);
   }
   // deliver_update() checks the registration id of its own responses.
-  request.sequence() != 0 ? handle_status(response.status())
-                          : handle_notification(response.status());
-  session.is_relayed = response.is_relayed();
+  request.sequence() != 0 ? handle_status(response->status())
+                          : handle_notification(response->status());
+  session.is_relayed = response->is_relayed();
   if (session.is_relayed && !std::exchange(session.is_polling, true)) {
     tasks_.spawn(poll_status(partition_id));
   }

@@ -53,6 +53,9 @@ class SessionSet {
     return sessions_[partition_id].registration_id;
   }
 
+  // Returns whether the last request has found that the partition accepts no changes.
+  bool is_read_only(PartitionId partition_id) { return sessions_[partition_id].is_read_only; }
+
   // Sends `request` beside the session's own sequence of updates. Errors: those of a query, after
   // 2 s.
   Task<Result<proto::UpdateSessionResponse>> send_request(PartitionId partition_id,
@@ -86,6 +89,7 @@ class SessionSet {
     bool is_updating = false;
     bool is_relayed = false;
     bool is_polling = false;
+    bool is_read_only = false;
     WaitQueue has_work;
 
     auto get_state_fields() { return std::tie(update_count, claim_holder_id, last_watch_time); }

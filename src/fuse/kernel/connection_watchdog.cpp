@@ -37,7 +37,8 @@ void log_missing_watchdog(const char* operation) {
 
 }  // namespace
 
-ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
+ConnectionWatchdog::ConnectionWatchdog(dev_t device_number, int device_descriptor,
+                                       PauseGuard& pause_guard) {
   const Descriptor abort_file = open_abort_file(device_number);
   if (abort_file.get_number() < 0) {
     log_missing_watchdog("open the connection's file in fusectl");
@@ -52,12 +53,15 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number) {
   process_id_ = fork();
   if (process_id_ == 0) {
     dup2(abort_file.get_number(), STDIN_FILENO);
-    close_range(STDIN_FILENO + 1, ~0U, 0);
+    dup2(device_descriptor, STDOUT_FILENO);
+    close_range(STDOUT_FILENO + 1, ~0U, 0);
     // The working directory would keep its file system busy, which can be this mount.
     std::ignore = chdir("/");
     prctl(PR_SET_PDEATHSIG, kAbortSignal);
-    int signal_number = 0;
-    if (getppid() == parent_id) sigwait(&abort_signals, &signal_number);
+    while (getppid() == parent_id) {
+      const timespec timeout{.tv_nsec = pause_guard.store_sizes_if_expired(STDOUT_FILENO).count()};
+      if (sigtimedwait(&abort_signals, nullptr, &timeout) == kAbortSignal) break;
+    }
     _exit(write(STDIN_FILENO, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   if (process_id_ < 0) log_missing_watchdog("fork");

@@ -170,8 +170,8 @@ Result<void> KernelSession::adopt_connection(const Descriptor& device, const Mou
 
 Result<void> KernelSession::start_receiving(const std::string& mount_point) {
   QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
-  watchdog_.emplace(identity_.device_number);
   const int descriptor = get_device_descriptor();
+  watchdog_.emplace(identity_.device_number, descriptor, pause_guard_);
   QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });
@@ -318,6 +318,7 @@ bool KernelSession::dispatch_received_request() {
   }
   // It has none for FUSE_TMPFILE either, whose flags include O_TMPFILE.
   if (opcode == FUSE_TMPFILE) opcode = FUSE_CREATE;
+  pause_guard_.check_expiry();
   fuse_session_process_buf(session_, &request);
   if (is_receive_buffer_shared_) receive_buffer_ = Buffer::allocate(receive_buffer_.size());
   return std::exchange(is_receive_buffer_shared_, false);

@@ -47,6 +47,7 @@ class KernelSession {
   Result<void> start_receiving(const std::string& mount_point);
   // Lets the connection outlive this process, which must exit without destroying this object.
   void release_connection() { watchdog_->disarm_process(); }
+  PauseGuard& get_pause_guard() { return pause_guard_; }
   auto get_state_fields() {
     return std::tie(init_request_, negotiated_flags_, max_write_bytes_, covers_dead_mount_);
   }
@@ -156,6 +157,7 @@ class KernelSession {
   bool may_next_reply_block_ = false;
   Buffer next_reply_payload_;
   std::optional<ReplyWriter> reply_writer_;
+  PauseGuard pause_guard_;
   std::optional<ConnectionWatchdog> watchdog_;
   std::function<void()> unmount_handler_;
   Callback unmount_callback_{[this] {

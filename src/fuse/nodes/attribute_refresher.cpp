@@ -128,14 +128,21 @@ Task<void> AttributeRefresher::raise_size(MountNode& node) {
   attributes.confirm_min_size(size);
 }
 
-bool AttributeRefresher::start_size_inflation(std::shared_ptr<MountNode> node) {
-  if (find_refresh(*node) || deflated_node_ids_.contains(node->node_id)) return false;
-  node->kernel_attributes.record_size_inflation();
-  scope_.spawn(inflate_size(std::move(node)));
-  return true;
+Task<void> AttributeRefresher::drop_pages_without_commits(std::shared_ptr<MountNode> node) {
+  constexpr PageAccessQueue::Kind kKind = PageAccessQueue::Kind::kUrgentChange;
+  PageAccessQueue& accesses = node->mapping.accesses;
+  if (accesses.get_cached_pages().empty()) co_return;
+  if (node->writer_count > 0) {
+    const PageAccessQueue::Access change(accesses, kKind, {});
+    if (const auto permit = discard_slots_.try_acquire())
+      co_await run_file_call(node, write_dirty_pages);
+  }
+  std::ignore = co_await context_.page_invalidator.invalidate_ranges(
+      node->node_id, accesses, accesses.get_cached_pages(), kKind);
 }
 
 Task<Result<void>> AttributeRefresher::end_size_inflation(std::shared_ptr<MountNode> node) {
+  context_.open_file_updater.update_pause_guard(*node);
   if (!node->kernel_attributes.is_size_inflated()) co_return Result<void>{};
   const absl::Cleanup finish_call = [this, position = deflated_node_ids_.insert(node->node_id)] {
     deflated_node_ids_.erase(position);
@@ -143,12 +150,18 @@ Task<Result<void>> AttributeRefresher::end_size_inflation(std::shared_ptr<MountN
   co_return co_await refresh_attributes(node);
 }
 
-Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node) {
-  // More than other clients append during a network fault. FIONREAD returns only the low 32 bits.
-  constexpr uint64_t kInflationBytes = 1ULL << 40;
-  const uint64_t size = node->kernel_attributes.get_expected_size() + kInflationBytes;
-  if (node->kernel_attributes.is_size_inflated())
-    co_await send_size(*node, std::min<uint64_t>(size, INT64_MAX));
+Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
+                                            std::function<bool()> is_needed) {
+  KernelAttributes& attributes = node->kernel_attributes;
+  const TimePoint seek_time = attributes.get_seek_time();
+  if (loop_.get_time() < seek_time + kInodeLockTimeout)
+    co_await wait_for_inode_lock(node, seek_time);
+  if (attributes.get_seek_time() != seek_time || !attributes.needs_size_inflation() ||
+      !is_needed() || find_refresh(*node) || deflated_node_ids_.contains(node->node_id)) {
+    co_return;
+  }
+  attributes.record_size_inflation(attributes.get_inflated_size());
+  co_await send_size(*node, attributes.get_inflated_size());
 }
 
 Task<void> AttributeRefresher::send_size(MountNode& node, uint64_t size) {

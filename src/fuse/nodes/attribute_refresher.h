@@ -37,9 +37,11 @@ class AttributeRefresher {
   bool needs_root_lock() const;
   // Raises the kernel's size to the recorded one. Unlike a refresh, it waits for no other request.
   Task<void> raise_size(MountNode& node);
-  // Makes the kernel's size far too large until the next refresh. The node must have neither pages
-  // nor writers. Returns false, and does nothing, during a refresh.
-  bool start_size_inflation(std::shared_ptr<MountNode> node);
+  // Drops the cached pages. It waits neither for the commits of dirty ones nor for page reads.
+  Task<void> drop_pages_without_commits(std::shared_ptr<MountNode> node);
+  // Makes the kernel's size far too large until the next refresh, if that `is_needed`. The node
+  // must have no pages. Does nothing while a call depends on the exact size.
+  Task<void> inflate_size(std::shared_ptr<MountNode> node, std::function<bool()> is_needed);
   // Call it directly before adding a writer. Errors: those of refresh_attributes().
   Task<Result<void>> end_size_inflation(std::shared_ptr<MountNode> node);
 
@@ -117,7 +119,6 @@ class AttributeRefresher {
   // Waits until a refresh can no longer store a size below `size`.
   Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
   Task<void> send_size(MountNode& node, uint64_t size);
-  Task<void> inflate_size(std::shared_ptr<MountNode> node);
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<void> drop_zeroed_pages(MountNode& node, uint64_t size);

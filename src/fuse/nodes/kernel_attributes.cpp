@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace quorumfs {
+namespace {
+
+// More than other clients append during a network fault. FIONREAD returns only the low 32 bits.
+constexpr uint64_t kInflationBytes = 1ULL << 40;
+
+}  // namespace
 
 void KernelAttributes::record_attributes(const FileAttributes& attributes, TimePoint request_time,
                                          TimePoint now) {
@@ -90,9 +96,18 @@ void KernelAttributes::record_change() {
   ++change_count_;
 }
 
-void KernelAttributes::record_size_inflation() {
+void KernelAttributes::record_size_inflation(uint64_t size) {
   record_change();
   inflation_change_count_ = change_count_;
+  add_possible_size(size);
+}
+
+uint64_t KernelAttributes::get_inflated_size() const {
+  return std::min<uint64_t>(expected_size_ + kInflationBytes, INT64_MAX);
+}
+
+bool KernelAttributes::is_inflated_offset(uint64_t offset) const {
+  return inflation_change_count_ > 0 && offset > expected_size_ + kInflationBytes / 2;
 }
 
 void KernelAttributes::confirm_min_size(uint64_t size) {

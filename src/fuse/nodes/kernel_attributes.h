@@ -53,8 +53,18 @@ class KernelAttributes {
   void reset_possible_sizes();
   void record_change();
   // A change after which the kernel's size is far too large.
-  void record_size_inflation();
+  void record_size_inflation(uint64_t size);
+  uint64_t get_inflated_size() const;
   bool is_size_inflated() const { return !is_confirmed(inflation_change_count_); }
+  // An append would leave its descriptor's offset at the inflated size.
+  bool needs_size_inflation() const { return !is_size_inflated() && !has_appender_; }
+  // Returns whether the kernel has taken the `offset` of an append from an inflated size.
+  bool is_inflated_offset(uint64_t offset) const;
+  bool has_appender() const { return has_appender_; }
+  void set_has_appender(bool has_appender) { has_appender_ = has_appender; }
+  // lseek(2) reads the kernel's size when its caller next runs after the reply.
+  void record_seek(TimePoint now) { seek_time_ = now; }
+  TimePoint get_seek_time() const { return seek_time_; }
   void confirm_changes(uint64_t change_count);
   // The kernel has stored `link_count` or a later one, or does so before it releases the inode's
   // lock.
@@ -81,7 +91,7 @@ class KernelAttributes {
                     size_before_truncation_, truncation_overlap_end_time_, possible_sizes_,
                     replaced_sequence_number_, last_write_end_offset_, min_link_count_,
                     change_count_, confirmed_count_, unconditional_reply_, owner_ids_, min_size_,
-                    inflation_change_count_);
+                    inflation_change_count_, has_appender_, seek_time_);
   }
 
  private:
@@ -115,6 +125,9 @@ class KernelAttributes {
   // Valid while a change is not confirmed.
   uint64_t min_size_ = UINT64_MAX;
   uint64_t inflation_change_count_ = 0;
+  // Since the file last had no writer, it was opened with O_APPEND or has had an append.
+  bool has_appender_ = false;
+  TimePoint seek_time_;
   // The last one. A takeover waits for all buffered writes and all queries.
   WriteResult buffered_commit_;
   TimePoint buffered_commit_time_;

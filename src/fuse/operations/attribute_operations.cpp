@@ -101,7 +101,7 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
 }
 
 KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node_id,
-                                         bool follows_lookup) {
+                                         bool follows_lookup, bool is_seek) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   // The alias of a FIFO would not connect to its first kernel inode. An open sends only this
@@ -114,7 +114,13 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await fetch_attributes(request, *node));
   co_await wait_for_link_removal(context, node);
   if (attributes.is_regular_file()) {
+    // No inflation of the size may begin between the refresh and the end of the call.
+    if (is_seek) {
+      node->kernel_attributes.record_seek(context.get_time());
+      context.open_file_updater.update_pause_guard(*node);
+    }
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+    if (is_seek) node->kernel_attributes.record_seek(context.get_time());
   } else if (attributes.is_directory() && node_id != FUSE_ROOT_ID) {
     QFS_CO_ASSIGN_OR_RETURN(
         const bool is_reachable,
@@ -146,7 +152,7 @@ void handle_getattr(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* file
   if (file != nullptr)
     context.attribute_refresher.record_inode_lock(*context.nodes.get_node(node_id));
   const bool follows_lookup = context.node_selector.record_use(fuse_req_ctx(request)->pid, node_id);
-  dispatch_request<report_attributes>(request, node_id, follows_lookup);
+  dispatch_request<report_attributes>(request, node_id, follows_lookup, file != nullptr);
 }
 
 // Timestamps outside the years 1678 to 2261 are clamped.
@@ -173,6 +179,7 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   node->dentry.recent_lookup.reset();
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
+  if (changes.size || changes.mtime_ns) co_await node->mapping.accesses.wait_for_answered_writes();
   Task<Result<FileAttributes>> change =
       apply_attribute_changes(request, *node, changes, has_descriptor);
   if (changes.size) change = run_truncation(context, *node, *changes.size, std::move(change));

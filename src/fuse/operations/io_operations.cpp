@@ -31,17 +31,20 @@ Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle,
                                     uint64_t length) {
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   co_await wait_for_buffered_writes(*node);
+  co_await node->mapping.accesses.wait_for_answered_writes({offset, offset + length});
   co_return co_await context.client.read_file(node->handle, offset, length);
 }
 
 void record_page_read(MountContext& context, MountNode& node, uint64_t offset, uint64_t length,
-                      std::string_view data) {
+                      std::string_view data, const std::vector<FileExtent>& extents) {
+  if (offset == 0) node.mapping.accesses.record_first_page(data);
   const uint64_t end_offset = offset + data.size();
   const uint64_t min_size = node.kernel_attributes.get_min_size();
   const Range beyond_size{std::clamp(min_size, offset, end_offset), end_offset};
   node.mapping.accesses.record_bytes_beyond_size(beyond_size);
   if (node.writer_count > 0) {
     node.mapping.shared_pages.record_page_read(offset, length, data, min_size);
+    node.mapping.shared_pages.record_extents({offset, end_offset}, extents);
     context.page_writer.get_page_copies().add_pages(node.handle, offset, data);
     // Until the kernel reads them again, a store of a zero to those bytes is not recognized.
     if (beyond_size.get_length() > 0)
@@ -52,6 +55,25 @@ void record_page_read(MountContext& context, MountNode& node, uint64_t offset, u
     node.kernel_attributes.record_end_of_file(end_offset);
     node.mapping.accesses.record_end_of_file(end_offset);
   }
+}
+
+// Errors: kUnavailable if the file's watch stays expired; kFileGone.
+Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNode& node,
+                                            PageAccessQueue::Access& page_read, SystemCall call) {
+  const PageAccessQueue& accesses = node.mapping.accesses;
+  while (!co_await page_read.wait_for_predecessors(context.get_time() + kInvalidationTimeout)) {
+    // SIGBUS must not end a program only because the expiry has dropped its pages.
+    const bool may_refault =
+        call.number == SystemCall::kUnknown && accesses.had_pages_at_suspension();
+    if (accesses.are_reads_suspended() && !may_refault) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "no leader has confirmed the file's watch within {} s",
+                           to_seconds(kInvalidationTimeout));
+    }
+  }
+  if (!accesses.are_reads_refused()) co_return Result<void>{};
+  co_return make_error(ErrorCode::kFileGone,
+                       "a restore or recovery has undone the freeze or publication");
 }
 
 KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, size_t length,
@@ -74,6 +96,7 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   if (node->writer_count > 0) context.writable_mapping_node_ids.insert(node->node_id);
   PageAccessQueue::Access page_read(node->mapping.accesses, PageAccessQueue::Kind::kPageRead,
                                     Range{static_cast<uint64_t>(offset), offset + length});
+  context.open_file_updater.update_pause_guard(*node);
   SystemCall call;
   if (!node->mapping.has_final_pages)
     call = co_await context.caller_inspector.read_system_call(request.get_caller().pid);
@@ -86,9 +109,14 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   }
   // Before the read has started, other clients' changes need not wait for it.
   co_await wait_for_buffered_writes(*node);
-  co_await page_read.wait_for_predecessors();
-  QFS_CO_ASSIGN_OR_RETURN(Buffer data, co_await read_open_file(context, file.fh, offset, length));
-  record_page_read(context, *node, offset, length, data.get_view());
+  Buffer data;
+  std::vector<FileExtent> extents;
+  do {
+    QFS_CO_RETURN_IF_ERROR(co_await wait_for_page_read_start(context, *node, page_read, call));
+    QFS_CO_ASSIGN_OR_RETURN(
+        data, co_await context.client.read_file(node->handle, offset, length, &extents));
+  } while (node->mapping.accesses.are_reads_suspended());
+  record_page_read(context, *node, offset, length, data.get_view(), extents);
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
 }
@@ -268,7 +296,17 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   }
   write.offset = plan.offset;
   write.may_be_buffered &= plan.may_be_buffered;
-  if (!is_overwrite) write.kernel_offset = split.written_offset;
+  if (!is_overwrite) {
+    write.kernel_offset = split.written_offset;
+    node->kernel_attributes.set_has_appender(true);
+    context.open_file_updater.update_pause_guard(*node);
+    if (node->kernel_attributes.is_inflated_offset(write.kernel_offset)) {
+      std::ignore = co_await context.attribute_refresher.end_size_inflation(node);
+      // A repetition would have the same offset.
+      co_return make_error(ErrorCode::kAborted,
+                           "the append began while the file's watch was expired");
+    }
+  }
   // An append holds its ticket across the attempts.
   if (is_overwrite) ticket.reset();
   const uint64_t open_handle = write.open_handle;
@@ -361,8 +399,24 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
     QFS_CO_RETURN_IF_ERROR(co_await request.run_attempts<write_atomically>(write));
     co_return co_await reply_to_write(request, write, write.data.size());
   }
+  const std::shared_ptr<MountNode> node =
+      request.get_context().open_files.at(write.open_handle).node;
+  const bool is_size_inflated = node->kernel_attributes.is_size_inflated();
   QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
+  // An asynchronous write does not raise the size if it was within it at its submission.
+  if (is_size_inflated && node->writes.has_asynchronous_writes && length > 0) {
+    AttributeRefresher& refresher = request.get_context().attribute_refresher;
+    co_await refresher.record_write(*node, write.offset + length);
+    node->kernel_attributes.record_change();
+    co_await refresher.raise_size(*node);
+  }
   co_return co_await reply_to_write(request, write, length);
+}
+
+Task<Result<void>> commit_pages(MountContext& context, const MountNode& node,
+                                const PageWriter::Target& target, const WriteArguments& write) {
+  co_await wait_for_buffered_writes(node);
+  co_return co_await context.page_writer.write_pages(target, write.offset, write.data);
 }
 
 // The kernel writes the pages of a shared mapping through any handle of the file.
@@ -372,8 +426,7 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const RequestOrigin origin = context.open_files.at(write.open_handle).origin;
   request.set_write_origin(origin);
   const Range pages{write.offset, write.offset + write.data.size()};
-  const PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite,
-                                       pages);
+  PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite, pages);
   context.open_file_updater.record_kernel_size(*node, pages.end);
   const auto verify_locks = std::bind_front(
       verify_locks_before_page_write, std::ref(context), origin.thread_id,
@@ -381,12 +434,16 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
       node->handle.inode_id);
   const PageWriter::Target target{node->handle, node->mapping.shared_pages, verify_locks,
                                   context.open_file_updater.make_store_order_check(*node, pages)};
-  co_await wait_for_buffered_writes(*node);
+  bool is_answered = false;
+  const auto send_reply = [&] {
+    if (!std::exchange(is_answered, true))
+      fuse_reply_write(request.get_raw_request(), write.data.size());
+  };
   const Result<void> result =
-      co_await context.page_writer.write_pages(target, write.offset, write.data);
+      co_await access.run_page_write(commit_pages(context, *node, target, write), send_reply);
   // The kernel would pass an error to the next read, write or close by any process.
   if (!result) record_lost_pages(context, *node, origin, pages, result.error());
-  fuse_reply_write(request.get_raw_request(), write.data.size());
+  send_reply();
   co_return Result<void>{};
 }
 

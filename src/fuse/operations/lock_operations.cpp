@@ -92,7 +92,10 @@ Task<Result<void>> discard_mapped_pages(KernelRequest& request, std::shared_ptr<
   const std::string descriptor_info = read_thread_file(
       thread_id, fmt::format("fdinfo/{}", static_cast<uint32_t>(call.arguments[0])));
   const bool may_open_file = descriptor_info.find(" LEASE ") == std::string::npos;
-  co_return co_await context.attribute_refresher.discard_cached_pages(node, may_open_file);
+  const Result<void> result =
+      co_await context.attribute_refresher.discard_cached_pages(node, may_open_file);
+  co_await node->mapping.accesses.wait_for_answered_writes();
+  co_return result;
 }
 
 // Makes the kernel's size and pages include the changes of the lock's earlier holders.

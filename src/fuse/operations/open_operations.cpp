@@ -68,6 +68,7 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
   if (is_writable(file.flags)) {
     open_file.is_writable = true;
     ++node->writer_count;
+    if (file.flags & O_APPEND) node->kernel_attributes.set_has_appender(true);
     context.client.prepare_for_writes();
   }
   if (node->open_count++ == 0) node->writes.sequencer = std::make_shared<WriteSequencer>();
@@ -76,7 +77,10 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
   file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages ||
                    node->reservation.is_reserved || needs_serial_requests(context, file.flags);
   file.fh = context.next_open_handle++;
-  if (file.direct_io) context.session.allow_parallel_writes_in_next_reply();
+  // A file's first mmap(2) waits for parallel writes with a lock that they need to pin their
+  // buffers. Ganesha maps no file.
+  if (file.direct_io && context.nfs_gateway.is_server_thread(origin.thread_id))
+    context.session.allow_parallel_writes_in_next_reply();
   return context.open_files[file.fh] = std::move(open_file);
 }
 
@@ -90,6 +94,7 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
   if (file.is_registered_writer && context.nfs_gateway.is_server_thread(file.origin.thread_id))
     context.client.get_writer_registry().record_failed_write(node.handle);
   file.watch = std::move(watch);
+  context.open_file_updater.update_pause_guard(node);
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
   // NFS 3 has no close, so Ganesha keeps its descriptors for an unlimited time.
   const bool keeps_deleted_file = (is_readable(flags) || attributes.allows_unlinked_writes) &&
@@ -407,12 +412,14 @@ Task<void> release_temporary_file(Client& client, const MountNode& node) {
 // Sent after the last close, which releases flock and open file description locks.
 KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
+  co_await context.open_files.at(file.fh).node->mapping.accesses.wait_for_answered_writes();
   const OpenFile open_file = context.open_files.at(file.fh);
   // The node can pass to the next generation once it is closed.
   const FileHandle handle = open_file.node->handle;
   remove_open_file(context, file.fh);
   if (is_writable(file.flags)) {
     if (--open_file.node->writer_count == 0) {
+      open_file.node->kernel_attributes.set_has_appender(false);
       open_file.node->mapping.shared_pages.clear_contents();
       context.page_writer.get_page_copies().remove_file(open_file.node->handle);
       context.writable_mapping_node_ids.erase(open_file.node->node_id);

@@ -1,30 +1,36 @@
 #include "fuse/pages/open_file_updater.h"
 
 #include "client/attribute_conversion.h"
+#include "client/overload_retry.h"
 #include "client/sessions/file_watcher.h"
+#include "client/transient_error.h"
 #include "fuse/nodes/attribute_replies.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr Duration kUpdatePollInterval = 20ms;
+constexpr Duration kMaxWriterDelay = 40ms;
 constexpr Duration kHandoverPollInterval = 1ms;
 constexpr Duration kRetryDelay = 200ms;
 
-// Returns whether an update can be blocked by a request of this mount that waits for the mount of
-// the change, which ends at `end_offset`.
-bool may_wait_for_writer(MountContext& context, const MountNode& node, uint64_t end_offset) {
-  // The kernel ignores attributes during a resize. Of two mounts that resize a file, the one whose
-  // request extends it at least as far does not wait.
-  const auto is_resize = [&](const KernelRequest::Link& link) {
+// The kernel ignores attributes during a resize. Of two mounts that resize a file, the one whose
+// request extends it at least as far as the other's change, to `end_offset`, does not wait.
+bool has_resize(MountContext& context, const MountNode& node, uint64_t end_offset) {
+  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
     return link.request->may_resize_file(node.handle.inode_id, end_offset);
-  };
+  });
+}
+
+// Returns whether an update can be blocked by a request on pages that waits for another mount.
+bool has_waiting_page_request(const MountNode& node) {
   // A page read waits for the buffered writes.
   const std::shared_ptr<WriteBuffer> buffer = node.write_buffer.lock();
   if (buffer && !buffer->is_empty() && node.mapping.accesses.has_page_read()) return true;
-  return std::ranges::any_of(context.pending_requests, is_resize) ||
-         node.mapping.accesses.has_page_write() || node.mapping.accesses.has_blocked_page_read();
+  return node.mapping.accesses.has_page_write() || node.mapping.accesses.has_blocked_page_read();
 }
+
+Task<Result<bool>> confirm_store_order() { co_return true; }
 
 }  // namespace
 
@@ -43,10 +49,7 @@ struct OpenFileUpdater::FileState {
   RangeSet changed_ranges;
   // The last update dropped only notified ranges, so the pages can be older than `attributes`.
   bool is_partially_updated = false;
-  // Of the session in which the file was last registered.
-  uint64_t registration_id = 0;
-  // The kernel's size was inflated, and restore_sizes() is waiting for the leader.
-  bool is_cut_off = false;
+  WatchLease lease;
   WaitQueue progressed;
 };
 
@@ -54,24 +57,23 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
  public:
   Watch(OpenFileUpdater& updater, const FileAttributes& attributes)
       : updater_(updater), file_(std::make_shared<FileState>(attributes)) {
-    file_->registration_id = updater.get_registration_id(attributes.handle);
-    if (updater.connectivity_checks_.get_task_count() == 0)
-      updater.connectivity_checks_.spawn(updater.run_connectivity_checks());
+    file_->lease.renewal_time = updater.context_.get_time();
+    updater.lease_keeper_.add_lease(attributes.handle, file_->lease);
   }
   Watch(const Watch&) = delete;
   ~Watch() override {
     file_->is_open = false;
     file_->progressed.notify_all();
+    updater_.lease_keeper_.remove_lease(file_->attributes.handle);
     updater_.watches_.erase(file_->attributes.handle);
   }
 
   FileState& get_file() { return *file_; }
-  const std::shared_ptr<FileState>& share_file() const { return file_; }
   void record_change(Range range) { updater_.record_change(file_, range); }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
     const FileHandle handle = file_->attributes.handle;
-    file_->registration_id = updater_.get_registration_id(handle);
+    updater_.lease_keeper_.record_registration(handle);
     if (file_->is_partially_updated || state.version() != file_->attributes.version ||
         state.ctime_ns() != file_->attributes.ctime_ns) {
       // A restore may have undone that version.
@@ -116,12 +118,14 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
 OpenFileUpdater::OpenFileUpdater(MountContext& context)
     : context_(context),
       watcher_(std::make_unique<FileWatcher>(context.client)),
-      probe_(context.client),
-      connectivity_checks_(context.client.get_runtime()),
-      tasks_(context.client.get_runtime()) {}
+      lease_keeper_(context),
+      tasks_(context.client.get_runtime()) {
+  tasks_.spawn(run_rollback_checks());
+}
 
 // The watches refer to this object.
 OpenFileUpdater::~OpenFileUpdater() {
+  lease_keeper_.release_pause_guard();
   for (auto& [open_handle, file] : context_.open_files) file.watch.reset();
 }
 
@@ -140,7 +144,8 @@ Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& 
 OpenFileUpdater::SavedWatch OpenFileUpdater::save_watch(FileHandle handle) const {
   const FileState& file = watches_.at(handle).lock()->get_file();
   return {file.attributes,
-          file.is_partially_updated || file.is_cut_off || file.applied_count != file.change_count};
+          file.is_partially_updated || file.lease.is_expired || file.lease.is_updating,
+          file.lease.renewal_time};
 }
 
 std::shared_ptr<void> OpenFileUpdater::restore_watch(const SavedWatch& saved) {
@@ -148,6 +153,7 @@ std::shared_ptr<void> OpenFileUpdater::restore_watch(const SavedWatch& saved) {
   if (std::shared_ptr<Watch> watch = watches_[handle].lock()) return watch;
   auto watch = std::make_shared<Watch>(*this, saved.attributes);
   watch->get_file().is_partially_updated = saved.needs_update;
+  watch->get_file().lease.renewal_time = saved.renewal_time;
   watches_[handle] = watch;
   watcher_->add_watch(handle, watch);
   return watch;
@@ -206,31 +212,34 @@ void OpenFileUpdater::record_kernel_size(MountNode& node, uint64_t size) {
     start_invalidation(node.handle, {size, size + 1});
 }
 
-uint64_t OpenFileUpdater::get_registration_id(FileHandle handle) const {
-  return context_.client.get_session_set().get_registration_id(
-      get_inode_partition(handle.inode_id));
+void OpenFileUpdater::update_pause_guard(const MountNode& node) {
+  if (watches_.contains(node.handle)) lease_keeper_.update_pause_guard(node.handle);
 }
 
 std::function<Task<Result<bool>>()> OpenFileUpdater::make_store_order_check(const MountNode& node,
                                                                             Range pages) {
   const auto watch = watches_.find(node.handle);
-  if (watch == watches_.end() || node.mapping.accesses.has_outdated_page(pages)) return nullptr;
+  if (watch == watches_.end()) return nullptr;
+  const WatchLease& lease = watch->second.lock()->get_file().lease;
+  if (context_.get_time() < lease.renewal_time + lease_keeper_.get_watch_timeout(node.handle))
+    return confirm_store_order;
+  if (node.mapping.accesses.has_outdated_page(pages)) return nullptr;
   return std::bind_front(&OpenFileUpdater::verify_registration, this, node.handle,
-                         watch->second.lock()->get_file().registration_id);
+                         lease.registration_id);
 }
 
 Task<Result<bool>> OpenFileUpdater::verify_registration(FileHandle handle,
                                                         uint64_t registration_id) {
-  QFS_CO_ASSIGN_OR_RETURN(const proto::UpdateSessionResponse response,
-                          co_await context_.client.get_session_set().send_request(
-                              get_inode_partition(handle.inode_id), {}));
-  co_return response.status().registration_id() == registration_id;
+  QFS_CO_ASSIGN_OR_RETURN(const uint64_t current_id, co_await lease_keeper_.fetch_registration_id(
+                                                         get_inode_partition(handle.inode_id)));
+  co_return current_id == registration_id;
 }
 
 void OpenFileUpdater::record_change(const std::shared_ptr<FileState>& file, Range range,
                                     bool needs_query) {
   if (file->change_count == file->applied_count) tasks_.spawn(run_updates(file));
   ++file->change_count;
+  file->lease.is_updating = true;
   if (needs_query) file->queried_change_count = file->change_count;
   file->changed_ranges.add(range);
   file->progressed.notify_all();
@@ -263,69 +272,57 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
       is_size_raised = (co_await load_attributes(*file, !has_attributes)).has_value();
       if (is_size_raised) co_await context_.attribute_refresher.raise_size(*node);
     }
-    if (!may_wait_for_writer(context_, *node, range.end)) continue;
-    // Unlike the update, this waits only for the dirty pages in `range`.
-    PageAccessQueue::Access change(node->mapping.accesses, PageAccessQueue::Kind::kRemoteChange,
+    const bool is_resizing = has_resize(context_, *node, range.end);
+    if (!is_resizing && !has_waiting_page_request(*node)) continue;
+    // Unlike the update, this waits for no commit. During a truncation, it can wait for dirty
+    // pages.
+    PageAccessQueue::Access change(node->mapping.accesses, PageAccessQueue::Kind::kUrgentChange,
                                    range);
+    const Duration timeout =
+        is_resizing ? kUpdatePollInterval : lease_keeper_.get_watch_timeout(handle) / 2;
     co_await run_with_deadline(context_.page_invalidator.invalidate_pages(node->node_id, change),
-                               context_.get_time() + kUpdatePollInterval);
-    node->mapping.accesses.record_outdated_pages(change.get_remaining_pages());
+                               context_.get_time() + timeout);
+    if (const RangeSet pages = change.get_remaining_pages(); !pages.empty()) {
+      node->mapping.accesses.record_outdated_pages(pages);
+      file->lease.renewal_time = {};
+    }
+    break;
+  }
+  // The writer's next change of those pages would make their page writes start again.
+  if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle))
+    co_await node->mapping.accesses.wait_for_page_writes(range,
+                                                         context_.get_time() + kMaxWriterDelay);
+}
+
+Task<void> OpenFileUpdater::run_rollback_checks() {
+  ClusterView& cluster_view = context_.client.get_cluster_view();
+  for (Epoch epoch = 0;;) {
+    co_await cluster_view.get_change_queue().wait_until([&] {
+      return cluster_view.get_map() && cluster_view.get_map()->rollback_epoch() != epoch;
+    });
+    epoch = cluster_view.get_map()->rollback_epoch();
+    context_.frozen_files.detach_nodes_after_rollback();
+    std::set<std::shared_ptr<MountNode>> nodes;
+    for (const auto& [open_handle, file] : context_.open_files) {
+      if (file.node->precedes_rollback && nodes.insert(file.node).second)
+        tasks_.spawn(verify_final_pages(file.node));
+    }
+  }
+}
+
+Task<void> OpenFileUpdater::verify_final_pages(std::shared_ptr<MountNode> node) {
+  const FileAttributes cached = node->kernel_attributes.get_latest();
+  const Result<FileAttributes> current = co_await retry_operation(
+      context_.client.get_runtime(), [&] { return context_.client.get_attributes(node->handle); },
+      [&](const Error& error) { return is_transient_error(error) && node->open_count > 0; });
+  // The readers of a file that is gone keep its contents.
+  if (!current ||
+      (current->has_final_contents() && std::tie(current->version, current->mtime_ns) ==
+                                            std::tie(cached.version, cached.mtime_ns))) {
     co_return;
   }
-}
-
-std::shared_ptr<MountNode> OpenFileUpdater::find_unmapped_reader(const FileState& file) const {
-  std::shared_ptr<MountNode> node = context_.nodes.find_node(file.attributes.handle);
-  if (!node || node->open_count == 0 || node->writer_count > 0 ||
-      node->mapping.accesses.may_have_pages({0, UINT64_MAX})) {
-    return nullptr;
-  }
-  return node;
-}
-
-Task<void> OpenFileUpdater::run_connectivity_checks() {
-  Runtime& runtime = context_.client.get_runtime();
-  do {
-    co_await runtime.sleep_for(ConnectivityProbe::kInterval);
-    const auto reader = std::ranges::find_if(watches_, [this](const auto& entry) {
-      return find_unmapped_reader(entry.second.lock()->get_file()) != nullptr;
-    });
-    if (reader == watches_.end() || context_.is_stopping || context_.is_handing_over) {
-      probe_.reset_checks();
-      continue;
-    }
-    if (probe_.check_connectivity(get_inode_partition(reader->first.inode_id))) continue;
-    std::map<PartitionId, std::vector<std::shared_ptr<FileState>>> files_by_partition;
-    for (const auto& [handle, watch] : watches_) {
-      const std::shared_ptr<FileState> file = watch.lock()->share_file();
-      const std::shared_ptr<MountNode> node = find_unmapped_reader(*file);
-      if (!node || node->kernel_attributes.is_size_inflated() ||
-          !context_.attribute_refresher.start_size_inflation(node) ||
-          std::exchange(file->is_cut_off, true)) {
-        continue;
-      }
-      files_by_partition[get_inode_partition(handle.inode_id)].push_back(file);
-    }
-    for (auto& [partition_id, files] : files_by_partition)
-      tasks_.spawn(restore_sizes(partition_id, std::move(files)));
-  } while (!watches_.empty());
-}
-
-Task<void> OpenFileUpdater::restore_sizes(PartitionId partition_id,
-                                          std::vector<std::shared_ptr<FileState>> files) {
-  Runtime& runtime = context_.client.get_runtime();
-  while (!files.empty()) {
-    // If the leader has dropped the watches, its response starts their registration.
-    const auto response = co_await context_.client.get_session_set().send_request(partition_id, {});
-    std::erase_if(files, [&](const std::shared_ptr<FileState>& file) {
-      if (!file->is_open) return true;
-      if (!response || response->status().registration_id() != file->registration_id) return false;
-      file->is_cut_off = false;
-      record_change(file, {});
-      return true;
-    });
-    co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
-  }
+  node->mapping.accesses.refuse_page_reads();
+  co_await remove_pages(node, {0, UINT64_MAX});
 }
 
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
@@ -345,6 +342,7 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
       continue;
     }
     file->applied_count = change_count;
+    file->lease.is_updating = change_count != file->change_count;
     file->progressed.notify_all();
   }
 }
@@ -392,6 +390,7 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
         node->node_id, node->mapping.accesses, std::move(changed_ranges)));
   }
   QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
+  update_pause_guard(*node);
   file.attributes = attributes;
   co_return Result<void>{};
 }

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "fuse/nodes/node_table.h"
-#include "fuse/pages/connectivity_probe.h"
+#include "fuse/pages/watch_lease_keeper.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -51,15 +51,18 @@ class OpenFileUpdater {
   void start_page_removal(const MountNode& node, Range range);
   // The kernel has, or is about to get, a size that can be below the data of its cached pages.
   void record_kernel_size(MountNode& node, uint64_t size);
+  // See WatchLeaseKeeper::update_pause_guard(). The file need not be watched.
+  void update_pause_guard(const MountNode& node);
   // Returns PageWriter::Target::verify_store_order for a page write that has just arrived.
   std::function<Task<Result<bool>>()> make_store_order_check(const MountNode& node, Range pages);
 
   // A watched file, for a process that takes the mount over.
   struct SavedWatch {
-    auto get_state_fields() { return std::tie(attributes, needs_update); }
+    auto get_state_fields() { return std::tie(attributes, needs_update, renewal_time); }
 
     FileAttributes attributes;
     bool needs_update = false;
+    TimePoint renewal_time;
   };
   SavedWatch save_watch(FileHandle handle) const;
   // Like watch_file(), but it does not wait for the registration.
@@ -70,7 +73,6 @@ class OpenFileUpdater {
   class Watch;
 
   Task<void> remove_pages(std::shared_ptr<MountNode> node, Range range);
-  uint64_t get_registration_id(FileHandle handle) const;
   // Returns whether the leader has awaited this mount for every change since that registration.
   Task<Result<bool>> verify_registration(FileHandle handle, uint64_t registration_id);
   void record_change(const std::shared_ptr<FileState>& file, Range range = {0, UINT64_MAX},
@@ -87,20 +89,16 @@ class OpenFileUpdater {
   // Returns those of a query or of the latest notification. Records them for the file's node, if
   // the kernel knows the file.
   Task<Result<FileAttributes>> load_attributes(const FileState& file, bool needs_query);
-  // While the mount is cut off, it cannot know the sizes. A size that is too large makes the kernel
-  // send the reads that it would otherwise end early.
-  Task<void> run_connectivity_checks();
-  // Returns the node of `file` unless it has writers or pages, which need the exact size.
-  std::shared_ptr<MountNode> find_unmapped_reader(const FileState& file) const;
-  Task<void> restore_sizes(PartitionId partition_id, std::vector<std::shared_ptr<FileState>> files);
+  // A restore or recovery can make a file with final contents writable, which has no watch.
+  Task<void> run_rollback_checks();
+  Task<void> verify_final_pages(std::shared_ptr<MountNode> node);
   Task<void> run_updates(std::shared_ptr<FileState> file);
   Task<Result<void>> update_kernel(FileState& file, RangeSet changed_ranges);
 
   MountContext& context_;
   absl::flat_hash_map<FileHandle, std::weak_ptr<Watch>> watches_;
   std::unique_ptr<FileWatcher> watcher_;
-  ConnectivityProbe probe_;
-  TaskScope connectivity_checks_;
+  WatchLeaseKeeper lease_keeper_;
   TaskScope tasks_;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "io/runtime/task_scope.h"
+
 namespace quorumfs {
 namespace {
 
@@ -24,6 +26,7 @@ PageAccessQueue::Access::Access(PageAccessQueue& queue, Kind kind, Range range)
       kind_(kind),
       pages_(align_to_pages(range)),
       position_(queue.accesses_.insert(queue.accesses_.end(), this)) {
+  if (kind == Kind::kUrgentChange) queue.progressed_.notify_all();
   if (kind != Kind::kPageRead) return;
   // The request proves that the kernel has written and dropped any earlier copy of these pages.
   queue.cached_pages_.remove(pages_);
@@ -40,8 +43,30 @@ PageAccessQueue::Access::~Access() {
   queue_.progressed_.notify_all();
 }
 
-Task<void> PageAccessQueue::Access::wait_for_predecessors() {
-  has_started_ = co_await queue_.progressed_.wait_until([this] { return !has_predecessor(); });
+Task<bool> PageAccessQueue::Access::wait_for_predecessors(Deadline deadline) {
+  has_started_ = false;
+  // A remote change may be waiting for a page read that now starts again.
+  if (kind_ == Kind::kPageRead) queue_.progressed_.notify_all();
+  has_started_ =
+      co_await queue_.progressed_.wait_until([this] { return !has_predecessor(); }, deadline);
+  co_return has_started_;
+}
+
+Task<Result<void>> PageAccessQueue::Access::run_page_write(Task<Result<void>> commit,
+                                                           std::function<void()> send_reply) {
+  TaskScope scope(Runtime::get_current());
+  scope.spawn(reply_at_urgent_change(std::move(send_reply)));
+  co_await wait_for_predecessors();
+  co_return co_await commit;
+}
+
+Task<void> PageAccessQueue::Access::reply_at_urgent_change(std::function<void()> send_reply) {
+  // Its pages need not overlap, because fsync(2) sends no page write until all earlier ones end.
+  co_await queue_.progressed_.wait_until([this] {
+    return std::ranges::count(queue_.accesses_, Kind::kUrgentChange, &Access::kind_) > 0;
+  });
+  early_reply_number_ = ++queue_.early_reply_count_;
+  send_reply();
 }
 
 bool PageAccessQueue::Access::has_common_page(const Access& other) const {
@@ -49,8 +74,12 @@ bool PageAccessQueue::Access::has_common_page(const Access& other) const {
 }
 
 bool PageAccessQueue::Access::has_predecessor() const {
+  if (kind_ == Kind::kPageRead && !has_started_ && queue_.are_reads_suspended_) return true;
   return std::any_of(queue_.accesses_.begin(), position_, [this](const Access* other) {
     if (!has_common_page(*other)) return false;
+    if (other->kind_ == Kind::kPageWrite)
+      return kind_ == Kind::kPageRead || kind_ == Kind::kPageWrite;
+    if (kind_ == Kind::kPageWrite) return false;
     if (kind_ == Kind::kPageRead) return other->kind_ == Kind::kLocalChange;
     return other->kind_ == Kind::kPageRead && (kind_ == Kind::kLocalChange || other->has_started_);
   });
@@ -68,8 +97,28 @@ bool PageAccessQueue::has_page_read() const {
   return std::ranges::count(accesses_, Kind::kPageRead, &Access::kind_) > 0;
 }
 
-bool PageAccessQueue::has_page_write() const {
-  return std::ranges::count(accesses_, Kind::kPageWrite, &Access::kind_) > 0;
+bool PageAccessQueue::has_page_write(Range range) const {
+  return std::ranges::any_of(accesses_, [&](const Access* access) {
+    return access->kind_ == Kind::kPageWrite && has_overlap(access->pages_, range);
+  });
+}
+
+Task<void> PageAccessQueue::wait_for_answered_writes(Range range) {
+  const auto is_awaited = [range, reply_count = early_reply_count_](const Access* access) {
+    return access->early_reply_number_ != 0 && access->early_reply_number_ <= reply_count &&
+           has_overlap(access->pages_, range);
+  };
+  co_await progressed_.wait_until([&] { return std::ranges::none_of(accesses_, is_awaited); });
+}
+
+Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline) {
+  return progressed_.wait_until([this, range] { return !has_page_write(range); }, deadline);
+}
+
+void PageAccessQueue::set_reads_suspended(bool is_suspended) {
+  if (std::exchange(are_reads_suspended_, is_suspended) == is_suspended) return;
+  had_pages_at_suspension_ = is_suspended && !cached_pages_.empty();
+  progressed_.notify_all();
 }
 
 bool PageAccessQueue::has_blocked_page_read() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <tuple>
 
@@ -14,7 +15,9 @@ namespace quorumfs {
 // overlaps its range. So no page write can undo the commit, and no store can precede it unnoticed.
 class PageAccessQueue {
  public:
-  enum class Kind { kPageRead, kPageWrite, kLocalChange, kRemoteChange };
+  // kUrgentChange is a remote change that cannot wait for commits. While one exists, page writes
+  // are answered before their commit, so that the kernel can drop their pages.
+  enum class Kind { kPageRead, kPageWrite, kLocalChange, kRemoteChange, kUrgentChange };
 
   // A request in progress. `range` is extended to page boundaries.
   class Access {
@@ -23,9 +26,13 @@ class PageAccessQueue {
     Access(const Access&) = delete;
     ~Access();
 
-    // A page read waits for the earlier local changes, and a local change for the earlier page
-    // reads. A remote change waits only for the earlier page reads that have started to fetch data.
-    Task<void> wait_for_predecessors();
+    // A page read waits for the earlier local changes and page writes, a page write for the earlier
+    // page writes, and a local change for the earlier page reads. A remote change waits only for
+    // the earlier page reads that have started to fetch data.
+    Task<bool> wait_for_predecessors(Deadline deadline = kNoDeadline);
+    // Of a page write: returns the result of `commit`. Calls `send_reply` before its end if there
+    // is an urgent change.
+    Task<Result<void>> run_page_write(Task<Result<void>> commit, std::function<void()> send_reply);
     // Of a change: the pages that its invalidation may not have dropped yet.
     RangeSet get_remaining_pages() const {
       return has_started_ ? pending_pages_ : RangeSet(pages_);
@@ -37,12 +44,15 @@ class PageAccessQueue {
 
     bool has_common_page(const Access& other) const;
     bool has_predecessor() const;
+    Task<void> reply_at_urgent_change(std::function<void()> send_reply);
 
     PageAccessQueue& queue_;
     const Kind kind_;
     const Range pages_;
     const std::list<Access*>::iterator position_;
     bool has_started_ = false;
+    // Of a page write that was answered early: the queue's count of those, including this one.
+    uint64_t early_reply_number_ = 0;
     // Of a change: the cached pages that are not yet known to be invalidated.
     RangeSet pending_pages_;
   };
@@ -50,8 +60,25 @@ class PageAccessQueue {
   // Returns whether the kernel may have, or is reading or writing, a page that overlaps `range`.
   bool may_have_pages(Range range) const;
   bool has_page_read() const;
-  bool has_page_write() const;
-  // Returns whether a page read holds the locks of its pages while it waits for a local change.
+  bool has_page_write(Range range = {0, UINT64_MAX}) const;
+  // Waits for the page writes in `range` that have been answered early. The kernel no longer orders
+  // other calls after them.
+  Task<void> wait_for_answered_writes(Range range = {0, UINT64_MAX});
+  // Waits until no page write overlaps `range`.
+  Task<bool> wait_for_page_writes(Range range, Deadline deadline);
+  const RangeSet& get_cached_pages() const { return cached_pages_; }
+  // While they are suspended, no page read starts.
+  void set_reads_suspended(bool is_suspended);
+  bool are_reads_suspended() const { return are_reads_suspended_; }
+  // Returns whether the current suspension began with cached pages.
+  bool had_pages_at_suspension() const { return had_pages_at_suspension_; }
+  // For a node whose pages no watch can keep current.
+  void refuse_page_reads() { are_reads_refused_ = true; }
+  bool are_reads_refused() const { return are_reads_refused_; }
+  void record_first_page(std::string_view data) { is_program_ = data.starts_with("\177ELF"); }
+  // Returns whether the kernel has pages of an executable or a shared library.
+  bool has_program_pages() const { return is_program_ && !cached_pages_.empty(); }
+  // Returns whether a page read holds the locks of its pages while it waits for a predecessor.
   bool has_blocked_page_read() const;
 
   // Records that the kernel has zeroed a page from `offset` on, because the file ended there.
@@ -69,7 +96,9 @@ class PageAccessQueue {
   // Records that the pages in `range` have stores that the file lacks.
   void record_failed_pages(Range range);
   const RangeSet& get_failed_pages() const { return failed_pages_; }
-  auto get_state_fields() { return std::tie(cached_pages_, zeroed_ranges_); }
+  auto get_state_fields() {
+    return std::tie(cached_pages_, zeroed_ranges_, is_program_, are_reads_refused_);
+  }
 
  private:
   friend class PageInvalidator;
@@ -82,6 +111,11 @@ class PageAccessQueue {
   RangeSet outdated_pages_;
   // A takeover waits for their invalidation.
   RangeSet failed_pages_;
+  uint64_t early_reply_count_ = 0;
+  bool are_reads_suspended_ = false;
+  bool had_pages_at_suspension_ = false;
+  bool is_program_ = false;
+  bool are_reads_refused_ = false;
 };
 
 }  // namespace quorumfs

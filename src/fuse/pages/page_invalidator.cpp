@@ -1,11 +1,9 @@
 #include "fuse/pages/page_invalidator.h"
 
 #include <linux/fuse.h>
-#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 
 #include "fuse/kernel/kernel_session.h"
 #include "io/runtime/task_scope.h"
@@ -32,16 +30,6 @@ Result<void> write_invalidations(int descriptor, fuse_ino_t node_id, const Range
     }
   }
   return {};
-}
-
-// fuse_notify_store() raises the size before it copies the data. The one byte of data is at a null
-// address, so the call then fails with EFAULT, and changes no page.
-ssize_t write_size(int descriptor, fuse_ino_t node_id, uint64_t size) {
-  Notification<fuse_notify_store_out> message{
-      .header = {.len = sizeof message + 1, .error = FUSE_NOTIFY_STORE},
-      .body = {.nodeid = node_id, .offset = size - 1, .size = 1}};
-  const std::array parts{iovec{&message, sizeof message}, iovec{nullptr, 1}};
-  return writev(descriptor, parts.data(), parts.size());
 }
 
 }  // namespace
@@ -71,7 +59,7 @@ Task<Result<void>> PageInvalidator::invalidate_pages(fuse_ino_t node_id,
     if (!result) co_return result;
   }
   if (change.kind_ != PageAccessQueue::Kind::kLocalChange) co_return Result<void>{};
-  // Before Linux 6.16, the kernel can drop a page while a temporary copy of it is being written.
+  // The kernel drops a page after an early reply, and before Linux 6.16 during any page write.
   co_await queue.progressed_.wait_until([&] {
     return std::ranges::none_of(queue.accesses_, [&](const PageAccessQueue::Access* other) {
       return other->kind_ == PageAccessQueue::Kind::kPageWrite && change.has_common_page(*other);
@@ -81,9 +69,9 @@ Task<Result<void>> PageInvalidator::invalidate_pages(fuse_ino_t node_id,
 }
 
 Task<Result<void>> PageInvalidator::invalidate_ranges(fuse_ino_t node_id, PageAccessQueue& queue,
-                                                      RangeSet ranges) {
+                                                      RangeSet ranges, PageAccessQueue::Kind kind) {
   for (const Range& range : ranges) {
-    PageAccessQueue::Access change(queue, PageAccessQueue::Kind::kRemoteChange, range);
+    PageAccessQueue::Access change(queue, kind, range);
     QFS_CO_RETURN_IF_ERROR(co_await invalidate_pages(node_id, change));
   }
   co_return Result<void>{};
@@ -91,7 +79,11 @@ Task<Result<void>> PageInvalidator::invalidate_ranges(fuse_ino_t node_id, PageAc
 
 Task<void> PageInvalidator::raise_size(fuse_ino_t node_id, uint64_t size) {
   const int descriptor = session_.get_device_descriptor();
-  if (size > 0) co_await threads_.run_call([=] { return write_size(descriptor, node_id, size); });
+  if (size == 0) co_return;
+  co_await threads_.run_call([=] {
+    raise_kernel_size(descriptor, node_id, size);
+    return true;
+  });
 }
 
 Task<void> PageInvalidator::send_notifications(fuse_ino_t node_id, PageAccessQueue::Access& change,

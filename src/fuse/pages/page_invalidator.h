@@ -19,7 +19,9 @@ class PageInvalidator {
   // in its range. That can take as long as a page write. Errors: the connection has ended.
   Task<Result<void>> invalidate_pages(fuse_ino_t node_id, PageAccessQueue::Access& change);
   // The same for changes that are already committed.
-  Task<Result<void>> invalidate_ranges(fuse_ino_t node_id, PageAccessQueue& queue, RangeSet ranges);
+  Task<Result<void>> invalidate_ranges(
+      fuse_ino_t node_id, PageAccessQueue& queue, RangeSet ranges,
+      PageAccessQueue::Kind kind = PageAccessQueue::Kind::kRemoteChange);
   // Raises the kernel's size to at least `size`, also while the kernel ignores attributes. The size
   // changes at once, but the task then waits for the lock of the last page.
   Task<void> raise_size(fuse_ino_t node_id, uint64_t size);

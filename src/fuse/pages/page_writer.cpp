@@ -103,12 +103,22 @@ PageWriter::Comparison PageWriter::compare_pages(const Request& request, Range r
     if (!target.verify_store_order || !original ||
         !merge_bytes(data, original->substr(piece.begin - page), get_stored_bytes(piece))) {
       result.conflicts.add(piece);
+      if (target.verify_store_order && !original) result.uncopied_pieces.add(piece);
       continue;
     }
     result.merged_pieces.add(piece);
     result.truncated_ranges.add({std::clamp(stored_end, piece.begin, piece.end), piece.end});
   }
   return result;
+}
+
+Task<Result<void>> PageWriter::fetch_page_copies(const Target& target, Range range) {
+  const Range pages{get_page_begin(range.begin), get_page_begin(range.end - 1) + getpagesize()};
+  const Result<Buffer> data =
+      co_await client_.read_extents(target.pages.list_extents(pages), pages);
+  if (data) page_copies_.add_pages(target.handle, pages.begin, data->get_view());
+  if (data || has_error(data, ErrorCode::kSegmentReclaimed)) co_return Result<void>{};
+  co_return Failure(data.error());
 }
 
 Task<Result<void>> PageWriter::write_part(Request& request, Range part) {
@@ -146,10 +156,15 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
   const uint64_t read_offset = get_page_begin(compared_range.begin);
   const uint64_t read_length = get_page_begin(compared_range.end - 1) + getpagesize() - read_offset;
   std::vector<FileExtent> extents;
-  QFS_CO_ASSIGN_OR_RETURN(
-      const Buffer stored,
-      co_await client_.read_file(target.handle, read_offset, read_length, &extents));
+  QFS_CO_ASSIGN_OR_RETURN(const Buffer stored,
+                          co_await client_.read_file(target.handle, read_offset, read_length,
+                                                     &extents, /*reads_ahead=*/false));
   Comparison comparison = compare_pages(request, compared_range, stored.get_view());
+  if (!comparison.uncopied_pieces.empty()) {
+    for (const Range range : comparison.uncopied_pieces)
+      QFS_CO_RETURN_IF_ERROR(co_await fetch_page_copies(target, range));
+    comparison = compare_pages(request, compared_range, stored.get_view());
+  }
   if (!comparison.merged_pieces.empty()) {
     QFS_CO_ASSIGN_OR_RETURN(const bool may_merge, co_await target.verify_store_order());
     if (!may_merge) comparison.conflicts.add(comparison.merged_pieces);
@@ -160,13 +175,16 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
   for (Range range : remaining_ranges.get_intersection(compared_range)) {
     if (target.verify_locks) QFS_CO_RETURN_IF_ERROR(co_await target.verify_locks());
     const std::vector<FileExtent> expected_extents = slice_extents(extents, range);
-    const WriteOptions options{.expected_extents = &expected_extents};
+    std::vector<FileExtent> written_extents;
+    const WriteOptions options{.expected_extents = &expected_extents,
+                               .written_extents = &written_extents};
     const auto get_slice = [&](std::string_view data) {
       return data.substr(range.begin - compared_range.begin, range.get_length());
     };
     const Buffer data = Buffer::copy_from(get_slice(comparison.merged_data));
     QFS_CO_RETURN_IF_ERROR(co_await client_.write_file(target.handle, range.begin, data, options));
     target.pages.record_page_write(range.begin, get_slice(comparison.page_data));
+    target.pages.record_extents(range, written_extents);
     page_copies_.add_pages(target.handle, range.begin, get_slice(comparison.page_data));
     remaining_ranges.remove(range);
   }

@@ -63,12 +63,16 @@ class PageWriter {
     std::string merged_data;
     RangeSet merged_pieces;
     RangeSet conflicts;
+    // The `conflicts` whose earlier contents are unknown.
+    RangeSet uncopied_pieces;
     // The parts of `merged_pieces` beyond the end of the file.
     RangeSet truncated_ranges;
   };
 
   // `stored` is the cluster's data from the start of the first page of `range`.
   Comparison compare_pages(const Request& request, Range range, std::string_view stored) const;
+  // Reads the earlier contents of the pages of `range` from the cluster into `page_copies_`.
+  Task<Result<void>> fetch_page_copies(const Target& target, Range range);
   Task<Result<void>> write_part(Request& request, Range part);
   // Removes what it has written, and the conflicts that it has found, from `remaining_ranges`.
   Task<Result<void>> attempt_write(Request& request, RangeSet& remaining_ranges);

@@ -87,6 +87,25 @@ void SharedPages::record_page_read(uint64_t offset, uint64_t length, std::string
       RangeSet({offset, offset + data.size()}).get_intersection({min_size, UINT64_MAX}));
 }
 
+void SharedPages::record_extents(Range range, const std::vector<FileExtent>& extents) {
+  const Range pages{get_page_begin(range.begin + getpagesize() - 1), get_page_begin(range.end)};
+  if (pages.begin >= pages.end) return;
+  extents_.erase(extents_.lower_bound(pages.begin), extents_.lower_bound(pages.end));
+  for (const FileExtent& extent : extents) {
+    const Range covered = extent.get_slice(pages).get_range();
+    for (uint64_t page = get_page_begin(covered.begin); page < covered.end; page += getpagesize())
+      extents_[page].push_back({extent.get_slice({page, page + getpagesize()})});
+  }
+}
+
+std::vector<FileExtent> SharedPages::list_extents(Range range) const {
+  std::vector<FileExtent> extents;
+  for (auto page = extents_.lower_bound(range.begin); page != extents_.lower_bound(range.end);
+       ++page)
+    extents.insert(extents.end(), page->second.begin(), page->second.end());
+  return extents;
+}
+
 bool SharedPages::record_kernel_size(uint64_t size) {
   const uint64_t page_begin = get_page_begin(size);
   if (size == page_begin || !checksums_.contains(page_begin)) return false;
@@ -116,6 +135,7 @@ void SharedPages::remove_contents(Range range) {
 void SharedPages::clear_contents() {
   copies_.clear();
   checksums_.clear();
+  extents_.clear();
   zeroable_bytes_ = {};
 }
 

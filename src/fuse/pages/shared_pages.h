@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <list>
 #include <map>
@@ -12,6 +13,7 @@
 
 #include "client/file_types.h"
 #include "common/range_set.h"
+#include "protocol/file_extent.h"
 
 namespace quorumfs {
 
@@ -46,6 +48,11 @@ class SharedPages {
   void record_contents(uint64_t offset, uint64_t length, std::string_view data);
   // The same for a read of those pages. The kernel's size is at least `min_size`.
   void record_page_read(uint64_t offset, uint64_t length, std::string_view data, uint64_t min_size);
+  // Records where the cluster stores the data of the whole pages in `range`. That data is
+  // immutable, and so outlasts an overwrite until its reclamation.
+  void record_extents(Range range, const std::vector<FileExtent>& extents);
+  // Returns those of the pages in `range`. Only a page's checksum shows whether they are current.
+  std::vector<FileExtent> list_extents(Range range) const;
   // The kernel zeroes the rest of the page in which its file ends. Returns whether a size of `size`
   // affects recorded bytes that were not known to be affected.
   bool record_kernel_size(uint64_t size);
@@ -72,16 +79,24 @@ class SharedPages {
   // Returns whether the page at `offset` has a checksum, but no copy.
   bool has_only_checksum(uint64_t offset) const;
   auto get_state_fields() {
-    return std::tie(locks_, boundaries_, copies_, checksums_, zeroable_bytes_);
+    return std::tie(locks_, boundaries_, copies_, checksums_, zeroable_bytes_, extents_);
   }
 
  private:
+  struct PageExtent : FileExtent {
+    auto get_state_fields() {
+      return std::tie(file_offset, length, segment_id, fragment_offset, stripe_length,
+                      stripe_data_offset);
+    }
+  };
+
   // Owner, begin and end of each lock, and of each unlock that has shortened or split one.
   std::set<std::tuple<uint64_t, uint64_t, uint64_t>> locks_;
   std::multiset<uint64_t> boundaries_;
-  // Both are keyed by the offset of the page. A short copy is followed by zeros.
+  // These are keyed by the offset of the page. A short copy is followed by zeros.
   std::map<uint64_t, std::string> copies_;
   absl::btree_map<uint64_t, size_t> checksums_;
+  absl::btree_map<uint64_t, absl::InlinedVector<PageExtent, 1>> extents_;
   // The recorded bytes that the kernel may have zeroed, because they were beyond its size.
   RangeSet zeroable_bytes_;
   std::list<Range> pinned_ranges_;

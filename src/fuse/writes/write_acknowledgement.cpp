@@ -77,6 +77,7 @@ Result<void> check_buffered_writes(const OpenFile& file) {
 }
 
 Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle) {
+  co_await context.open_files.at(open_handle).node->mapping.accesses.wait_for_answered_writes();
   const OpenFile file = context.open_files.at(open_handle);
   // The kernel sends no further requests for a killed call, whose first one has committed all data.
   if (!file.split_writes.empty())
@@ -92,6 +93,7 @@ Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle) 
 }
 
 Task<Result<void>> synchronize_open_file(MountContext& context, uint64_t open_handle) {
+  co_await context.open_files.at(open_handle).node->mapping.accesses.wait_for_answered_writes();
   const OpenFile file = context.open_files.at(open_handle);
   const std::shared_ptr<WriteBuffer> buffer = file.node->write_buffer.lock();
   Result<void> result = check_buffered_writes(file);

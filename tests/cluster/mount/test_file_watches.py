@@ -12,6 +12,7 @@ import termios
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -408,14 +409,55 @@ def open_file_in_private_cluster(start_cluster):
         yield cluster, reader, writer
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO trusts the kernel's size")
+def read_during_pause(reader, writer, process_ids):
+    """Return the data of an AIO read that starts after an acknowledged write."""
+    fcntl.fcntl(reader, fcntl.F_SETFL, os.O_DIRECT)
+    with ThreadPoolExecutor(1) as executor:
+        with contextlib.ExitStack() as stack:
+            for process_id in process_ids:
+                stack.enter_context(pause_mount(process_id))
+            assert write_until_acknowledged(writer, b"data") < 2
+            read = executor.submit(system_calls.read_with_aio, reader, 3, 1)
+            time.sleep(0.5)
+        data = read.result(60)
+    wait_until(lambda: system_calls.read_with_aio(reader, 3, 1) == b"ata", MAX_UPDATE_SECONDS)
+    return data
+
+
 def test_paused_mount_does_not_report_the_old_size(open_file_in_private_cluster):
     cluster, reader, writer = open_file_in_private_cluster
-    fcntl.fcntl(reader, fcntl.F_SETFL, os.O_DIRECT)
-    with pause_mount(cluster.get_pid(0, "client")):
-        assert write_until_acknowledged(writer, b"data") < 2
-        data = system_calls.read_with_aio(reader, 3, 1)
-    wait_until(lambda: system_calls.read_with_aio(reader, 3, 1) == b"ata", MAX_UPDATE_SECONDS)
+    assert read_during_pause(reader, writer, [cluster.get_pid(0, "client")]) == b"ata"
+    assert os.lseek(reader, 0, os.SEEK_END) == 4
+    with open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY | os.O_APPEND) as appender:
+        os.write(appender, b"!")
+        assert os.lseek(appender, 0, os.SEEK_CUR) == 5
+
+
+def test_calls_that_start_during_a_pause_get_the_exact_size(open_file_in_private_cluster):
+    cluster, reader, _ = open_file_in_private_cluster
+
+    def append_byte():
+        with open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY | os.O_APPEND) as appender:
+            os.write(appender, b"!")
+            return os.lseek(appender, 0, os.SEEK_CUR)
+
+    with ThreadPoolExecutor(2) as executor:
+        with pause_mount(cluster.get_pid(0, "client")):
+            seek = executor.submit(os.lseek, reader, 0, os.SEEK_END)
+            append = executor.submit(append_byte)
+            time.sleep(1)
+        assert seek.result(60) in (1, 2) and append.result(60) == 2
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_direct_IO trusts the kernel's size")
+def test_mount_that_is_paused_with_its_watchdog_does_not_report_the_old_size(
+    open_file_in_private_cluster
+):
+    cluster, reader, writer = open_file_in_private_cluster
+    pid = cluster.get_pid(0, "client")
+    child_ids = [int(child_id) for path in Path(f"/proc/{pid}/task").glob("*/children")
+                 for child_id in path.read_text().split()]
+    data = read_during_pause(reader, writer, [*child_ids, pid])
     check_known_issue(data == b"ata", "an AIO read ended at the old size")
 
 

@@ -105,7 +105,6 @@ def test_store_to_the_hole_of_an_unfinished_punch_is_stored(shared_directories):
 
 
 @pytest.mark.skipif(not system_calls.has_kernel_version(6, 9), reason="Linux 6.9 added the wait")
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_cached_io_open deadlocks")
 def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
     shared_cluster, shared_directories
 ):
@@ -128,13 +127,13 @@ def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
             wait_for_request(reader := start_process(private_mapping.read))
             process = start_process(map_during_write)
             wait_for_page_lock(process.pid)
-        process.join(2)
+        process.join(30)
         has_returned = not process.is_alive()
         process.kill()
         process.join(10)
         assert not process.is_alive(), "SIGKILL did not end the deadlock"
         join_processes(reader)
-    check_known_issue(has_returned, "pwrite and mmap did not return")
+    assert has_returned, "pwrite and mmap did not return"
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the order of the store is unknown")
@@ -151,7 +150,6 @@ def test_store_of_a_paused_mount_survives_a_write_to_other_bytes(start_cluster):
     check_known_issue(remote.read_bytes() == b"ba", "the store was discarded")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a dirty page stays until written")
 def test_sendfile_of_a_dirty_page_returns_an_acknowledged_change(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2)
     local, remote = (mount / "file" for mount in cluster.mounts)
@@ -165,4 +163,4 @@ def test_sendfile_of_a_dirty_page_returns_an_acknowledged_change(start_cluster):
         data = read_with_sendfile(descriptor)
         cluster.resume_nodes(PAUSED_NODES)
     assert get_errno(os.close, descriptor) in (0, errno.EIO)
-    check_known_issue(data is None or data[1:] == bytes(2), f"sendfile returned {data!r}")
+    assert data is None or data[1:] == bytes(2)

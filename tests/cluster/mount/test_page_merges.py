@@ -9,9 +9,10 @@ import time
 import pytest
 
 from conftest import run_cluster
-from mount_support import expect_errno, join_processes, open_descriptor, start_process
-from test_file_watches import LONG_TIMEOUT_SETTINGS
+from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
+from test_file_watches import LONG_TIMEOUT_SETTINGS, write_until_acknowledged
 from test_page_writes import map_file, pytestmark  # noqa: F401
+from test_takeover import ReplaceableMount
 
 PAGE_SIZE = mmap.PAGESIZE
 
@@ -53,6 +54,45 @@ def test_mappings_of_two_mounts_keep_each_others_bytes(paths):
         first.flush()
         second.flush()
     assert paths[0].read_bytes() == b"abab".ljust(PAGE_SIZE, b"\0")
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_store_is_merged_after_the_eviction_of_its_page_copy(paths, is_rewritten):
+    size = 260 << 20
+    paths[0].write_bytes(b"." * PAGE_SIZE)
+    os.truncate(paths[0], size)
+    with map_file(paths[0]) as (_, mapping), open_descriptor(paths[1], os.O_WRONLY) as writer:
+        mapping[2:3] = b"c"
+        if is_rewritten:
+            mapping.flush()
+        assert not any(mapping[PAGE_SIZE::PAGE_SIZE])
+        mapping[:1] = b"a"
+        os.pwrite(writer, b"b", 1)
+    with paths[1].open("rb") as file:
+        assert file.read(4) == b"abc."
+
+
+def test_store_is_merged_after_a_takeover(shared_cluster, paths):
+    paths[0].write_bytes(b"." * PAGE_SIZE)
+    with add_mount(shared_cluster) as (root, _), open_descriptor(paths[1], os.O_WRONLY) as writer:
+        mount = ReplaceableMount(shared_cluster, root, paths[0].parent.name, None)
+        with map_file(mount.directory / "file") as (_, mapping):
+            mapping[:1] = b"a"
+            mount.replace_process()
+            os.pwrite(writer, b"b", 1)
+    assert paths[1].read_bytes()[:3] == b"ab."
+
+
+def test_stores_of_two_mounts_to_one_page_never_conflict(paths):
+    def increment_byte(index):
+        with map_file(paths[index % 2]) as (_, mapping):
+            for value in range(1, 61):
+                mapping[index] = value
+                mapping.flush()
+
+    paths[0].write_bytes(bytes(PAGE_SIZE))
+    join_processes(*[start_process(increment_byte, index) for index in range(4)], timeout=180)
+    assert paths[0].read_bytes()[:5] == bytes([60, 60, 60, 60, 0])
 
 
 def test_msync_keeps_the_concurrent_appends_of_another_mount(shared_directories):
@@ -107,3 +147,17 @@ def test_conflict_fails_only_the_calls_that_acknowledge_stores(paths):
             mapping.flush()
     with expect_errno(errno.EIO):
         os.close(descriptor)
+
+
+@pytest.mark.parametrize("fault", ["kill_nodes", "pause_nodes"])
+def test_store_is_merged_after_a_leader_failure(start_cluster, fault):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
+                            settings={"metadata.watch_timeout_ms": 1000})
+    local, remote = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"..")
+    leader_indexes = cluster.get_leader_indexes()[:1]
+    with map_file(local) as (_, mapping), open_descriptor(remote, os.O_WRONLY) as writer:
+        mapping[1:] = b"a"
+        getattr(cluster, fault)(leader_indexes)
+        write_until_acknowledged(writer, b"b")
+    assert remote.read_bytes() == b"ba"

@@ -7,6 +7,7 @@ import fcntl
 import mmap
 import os
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -60,7 +61,9 @@ def test_hard_mount_keeps_pages_whose_writeback_a_dying_process_started(start_cl
 
 
 def test_page_write_is_attempted_just_after_another_request_timed_out(start_cluster):
-    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 4000})
+    # The page stays cached, and so accepts a store, only during the watch's lease.
+    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 4000,
+                                                     "metadata.watch_timeout_ms": 20_000})
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"old")
     barrier = FORK_CONTEXT.Barrier(2, timeout=60)
@@ -85,21 +88,23 @@ def test_page_write_is_attempted_just_after_another_request_timed_out(start_clus
 
 
 def test_mount_can_be_killed_while_a_notification_waits_for_a_page_write(start_cluster):
-    cluster = start_cluster(node_count=14, mount_count=2)
-    local, remote = (mount / "file" for mount in cluster.mounts)
+    cluster = start_cluster(node_count=14, settings={"metadata.watch_timeout_ms": 20_000})
+    local = cluster.mounts[0] / "file"
     threads_path = Path(f"/proc/{cluster.get_pid(0, 'client')}/task")
 
-    def store_and_resize():
-        mapping = mmap.mmap(os.open(local, os.O_RDWR), 0)
+    def store_and_lock():
+        mapping = mmap.mmap(descriptor := os.open(local, os.O_RDWR), 0)
+        # With this lease, a lock call writes the pages by a notification instead of an open.
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
         mapping[:] = b"new"
         cluster.pause_nodes(PAUSED_NODES)
-        os.truncate(remote, 4)
+        threading.Thread(target=fcntl.flock, args=(descriptor, fcntl.LOCK_EX), daemon=True).start()
         wait_until(lambda: any("folio" in path.read_text()
                                for path in threads_path.glob("*/wchan")))
         cluster.kill_mount(0)
 
     local.write_bytes(b"old")
-    join_processes(start_process(store_and_resize))
+    join_processes(start_process(store_and_lock))
     cluster.resume_nodes(PAUSED_NODES)
 
 

@@ -1,0 +1,31 @@
+# Reads ended early on a mount that was paused, or that mapped or wrote the file
+
+**Fixed in part.** Found by a model that read the manual's limits against the brief. [The probe of one voter](stale-size-on-cut-off-mount.md) had left it.
+
+**How it showed.** After 0.3 s of a pause or a network fault, `copy_file_range` and AIO reads ended at the old size, and `sendfile` returned old pages. All reported success.
+
+**Cause.** Any voter's answer counted as a connection, although only the leader decides when to stop waiting. Files with pages or writers were skipped, and a paused process does nothing.
+
+**Fix.** A watch is a [lease](../../docs/design/file-watches.md#leases) that the leader confirms after a read barrier. At its expiry the mount drops the pages and inflates the size.
+The watchdog process inflates the sizes for a mount that has stopped running.
+
+| Option | Finding |
+|---|---|
+| Ask a voter, and let the leader tell the voters whom it awaits | Not built. A mount and a voter on one side of a partition would still notice nothing |
+| A heartbeat without a read barrier | By reading, a deposed leader confirms for 300 ms, while a takeover needs 20 ms |
+| Refuse an append at the inflated size with `unavailable` | Built. A hard mount repeated it for ever, because its offset stays. It is now `aborted` |
+| Inflate files with appenders too | Not built. `fuse_direct_io` stores the request's end in the file offset, so each append in a failover would be refused or leave an offset of 1 TiB |
+| Drop the pages of running programs | Not built. 3,000 machines would stop in each failover, and then read the program again |
+| Let the leader wait for a silent mount | A paused mount is silent for an unlimited time, so no write could succeed within 2 s |
+
+An inflation between the refresh of an `lseek(SEEK_END)` and its return would make that call return the inflated size. By reading, the earlier probe had that race. The mount now takes the inode's lock first.
+
+**Cost.** A mount sends 13 requests per second to the leader of each partition in which it has a file open for reading, instead of 17 to one voter. Programs and published or frozen files need none.
+If 3,000 mounts keep a file of one ordinary directory open, its leader gets 40,000 per second; that was not measured. A failover of over 150 ms drops the pages of mapped data files, and page faults wait for the next leader.
+
+**What remains.** The [listed cases](../../docs/design/file-watches.md#limits). For a machine or control group that is paused as a whole, no fix exists.
+In `fs/fuse/file.c` of 637315cb400e, `fuse_direct_IO` returns 0 if `offset >= i_size_read(inode)`, before any request, attribute timeout or lock. A program can run first after the resumption, so only a size that is always too large would help.
+`fuse_file_llseek` reads that same field after its GETATTR, `generic_write_checks` takes an append's offset from it, and `filemap_splice_read` sends a cached page up to it. That would make common calls wrong.
+
+**Tests.** `tests/cluster/mount/test_cut_off_mounts.py`, and `test_paused_mount_does_not_report_the_old_size` in `test_file_watches.py`.
+`test_mount_that_is_paused_with_its_watchdog_does_not_report_the_old_size` and the scenario `read_file_with_an_appender` are expected to fail.
