@@ -46,9 +46,13 @@ struct OpenFile {
     return make_error(ErrorCode::kNotSupported, "the file system cannot make the hole");
   }
 
+  Result<void> resize_file(uint64_t size) const {
+    return entry.check_call(ftruncate(descriptor.get_number(), static_cast<off_t>(size)),
+                            "truncate");
+  }
+
   Result<void> resize_and_sync(uint64_t size) const {
-    QFS_RETURN_IF_ERROR(
-        entry.check_call(ftruncate(descriptor.get_number(), static_cast<off_t>(size)), "truncate"));
+    QFS_RETURN_IF_ERROR(resize_file(size));
     return sync_contents();
   }
 
@@ -58,6 +62,69 @@ struct OpenFile {
 
   LocalEntry entry;
   Descriptor descriptor;
+};
+
+// Changes a file that may be the last copy. Its old bytes stay until the source has delivered all
+// new ones, unless there is no space for both. All calls block.
+class StagedUpdate {
+ public:
+  StagedUpdate(const OpenFile& file, const OpenFile& spool, uint64_t old_size,
+               const RangeSet& cleared_ranges)
+      : file_(file),
+        spool_(spool),
+        old_size_(old_size),
+        cleared_ranges_(cleared_ranges.get_intersection(Range{0, old_size})) {}
+
+  Result<void> write_chunk(uint64_t offset, std::string_view bytes) {
+    if (!is_applied_) {
+      const Result<void> staged = stage_chunk(offset, bytes);
+      if (!is_space_error(staged)) return staged;
+      QFS_RETURN_IF_ERROR(apply_staged_chunks());
+    }
+    return file_.write_bytes(offset, bytes);
+  }
+
+  // `size` is the new size, or the failure of the copy.
+  Result<void> finish_update(const Result<uint64_t>& size) {
+    if (!size && !is_applied_) std::ignore = file_.resize_and_sync(old_size_);
+    QFS_RETURN_IF_ERROR(size);
+    QFS_RETURN_IF_ERROR(apply_staged_chunks());
+    return file_.resize_and_sync(*size);
+  }
+
+ private:
+  Result<void> stage_chunk(uint64_t offset, std::string_view bytes) {
+    const size_t length = std::min<uint64_t>(bytes.size(), old_size_ - std::min(old_size_, offset));
+    QFS_RETURN_IF_ERROR(file_.write_bytes(offset + length, bytes.substr(length)));
+    QFS_RETURN_IF_ERROR(spool_.write_bytes(spool_size_, bytes.substr(0, length)));
+    spool_size_ += length;
+    if (length > 0) chunks_.push_back({offset, offset + length});
+    return {};
+  }
+
+  Result<void> apply_staged_chunks() {
+    if (std::exchange(is_applied_, true)) return {};
+    for (const Range range : cleared_ranges_) QFS_RETURN_IF_ERROR(file_.clear_range(range));
+    // The spool shrinks meanwhile, because the file may need its space.
+    for (; !chunks_.empty(); chunks_.pop_back()) {
+      const Range chunk = chunks_.back();
+      spool_size_ -= chunk.get_length();
+      QFS_ASSIGN_OR_RETURN(const std::string bytes,
+                           spool_.read_bytes(spool_size_, chunk.get_length()));
+      QFS_RETURN_IF_ERROR(spool_.resize_file(spool_size_));
+      QFS_RETURN_IF_ERROR(file_.write_bytes(chunk.begin, bytes));
+    }
+    return spool_.resize_file(0);
+  }
+
+  const OpenFile& file_;
+  const OpenFile& spool_;
+  const uint64_t old_size_;
+  const RangeSet cleared_ranges_;
+  // The ranges of the file whose new bytes the spool has, in its order.
+  std::vector<Range> chunks_;
+  uint64_t spool_size_ = 0;
+  bool is_applied_ = false;
 };
 
 // An unprivileged run could not reach its state through a root without these permissions.
@@ -233,9 +300,18 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     return run_on_entry(path, &LocalEntry::remove_tree);
   }
 
-  Task<Result<void>> update_contents(std::string path, uint64_t size, RangeSet cleared_ranges,
+  Task<Result<void>> update_contents(std::string path, uint64_t, RangeSet cleared_ranges,
                                      ContentsWriter write_contents) override {
-    // The file may be the last copy, so it changes only once the source has delivered every byte.
+    uint64_t old_size = 0;
+    const auto open_file = [&](const LocalEntry& entry) -> OpenResult {
+      // Root's writes would keep the set-id bits of the old version.
+      QFS_ASSIGN_OR_RETURN(const struct stat status, entry.get_status());
+      QFS_RETURN_IF_ERROR(entry.set_mode((status.st_mode & ACCESSPERMS) | S_IWUSR));
+      QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_WRONLY));
+      old_size = status.st_size;
+      return std::make_shared<OpenFile>(entry, std::move(descriptor));
+    };
+    QFS_CO_ASSIGN_OR_RETURN(const auto file, co_await run_on_entry(path, open_file));
     const auto create_spool = [](const LocalEntry& entry) -> OpenResult {
       QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_RDWR | O_CREAT | O_EXCL));
       return std::make_shared<OpenFile>(entry, std::move(descriptor));
@@ -243,37 +319,16 @@ class DirectoryTarget final : public MirrorTarget, private TreeDestination {
     const std::string spool_path =
         fmt::format("{}/{:016x}.changes", kMirrorStagingPath, Runtime::get_current().get_random());
     QFS_CO_ASSIGN_OR_RETURN(const auto spool, co_await run_on_entry(spool_path, create_spool));
-    QFS_CO_RETURN_IF_ERROR(co_await remove_tree(spool_path));
-    std::vector<Range> chunks;
-    uint64_t spool_size = 0;
-    const auto spool_chunk = [&](uint64_t offset, Buffer data) -> Task<Result<void>> {
-      chunks.push_back({offset, offset + data.get_view().size()});
-      const uint64_t spool_offset = std::exchange(spool_size, spool_size + data.get_view().size());
-      co_return co_await pool_.run_call(
-          [&] { return spool->write_bytes(spool_offset, data.get_view()); });
-    };
-    QFS_CO_RETURN_IF_ERROR(co_await write_contents(spool_chunk));
-
-    const auto open_file = [&](const LocalEntry& entry) -> OpenResult {
-      // Root's writes would keep the set-id bits of the old version.
-      QFS_ASSIGN_OR_RETURN(const struct stat status, entry.get_status());
-      QFS_RETURN_IF_ERROR(entry.set_mode((status.st_mode & ACCESSPERMS) | S_IWUSR));
-      QFS_ASSIGN_OR_RETURN(Descriptor descriptor, entry.open_inode(O_WRONLY));
-      auto file = std::make_shared<OpenFile>(entry, std::move(descriptor));
-      for (const Range range : cleared_ranges) QFS_RETURN_IF_ERROR(file->clear_range(range));
-      return file;
-    };
-    QFS_CO_ASSIGN_OR_RETURN(const auto file, co_await run_on_entry(path, open_file));
-    co_return co_await pool_.run_call([&]() -> Result<void> {
-      uint64_t spool_offset = 0;
-      for (const Range chunk : chunks) {
-        QFS_ASSIGN_OR_RETURN(const std::string bytes,
-                             spool->read_bytes(spool_offset, chunk.get_length()));
-        QFS_RETURN_IF_ERROR(file->write_bytes(chunk.begin, bytes));
-        spool_offset += bytes.size();
-      }
-      return file->resize_and_sync(size);
-    });
+    StagedUpdate update(*file, *spool, old_size, cleared_ranges);
+    const Result<uint64_t> size =
+        co_await write_contents([&](uint64_t offset, Buffer data) -> Task<Result<void>> {
+          co_return co_await pool_.run_call(
+              [&] { return update.write_chunk(offset, data.get_view()); });
+        });
+    const Result<void> result = co_await pool_.run_call([&] { return update.finish_update(size); });
+    // The end of the run removes it otherwise.
+    std::ignore = co_await remove_tree(spool_path);
+    co_return result;
   }
 
   Task<Result<void>> update_metadata(std::string path, CopiedMetadata metadata) override {
