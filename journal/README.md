@@ -322,6 +322,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
 - [One old `..` in a covered mount, not diagnosed](bugs/old-parent-in-covered-mount.md)
 - [`..` of a moved directory was the old parent on a slow cluster](bugs/old-parent-on-a-slow-cluster.md)
+- [Six older records of the mount, run again](bugs/older-records-of-the-mount.md)
 - [One entry stopped a mirror for ever](bugs/one-entry-stopped-a-mirror.md)
 - [An open during the mount's own append left a short size](bugs/open-during-append.md)
 - [An open kept a writable mapping's stale pages after a change of leader](bugs/open-keeps-stale-pages.md)

@@ -322,16 +322,22 @@ KernelRequest::Handler change_flag(KernelRequest& request, fuse_ino_t node_id, F
     co_return make_error(ErrorCode::kInvalidArgument,
                          "{} must be 0 or 1, on a regular file or a directory", flag.name);
   }
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context.client.get_attributes(node->handle));
-  // The kernel requires only write permission.
-  if (const uid_t uid = request.get_caller().uid; uid != 0 && uid != attributes.uid) {
-    co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}", flag.name);
-  }
   AttributeChanges changes;
   changes.*flag.change = value == "1";
-  QFS_CO_RETURN_IF_ERROR(co_await run_under_caller_locks(
-      request, context.client.set_attributes(node->handle, changes)));
+  const auto change = [&](FileHandle handle) -> Task<Result<FileAttributes>> {
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await context.client.get_attributes(handle));
+    // The kernel requires only write permission.
+    if (const uid_t uid = request.get_caller().uid; uid != 0 && uid != attributes.uid) {
+      co_return make_error(ErrorCode::kNotPermitted, "only the owner may change {}", flag.name);
+    }
+    co_return co_await run_under_caller_locks(request,
+                                              context.client.set_attributes(handle, changes));
+  };
+  Result<FileAttributes> result = co_await change(node->handle);
+  if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node))
+    result = co_await change_replaced_file(request, *node, change);
+  QFS_CO_RETURN_IF_ERROR(result);
   node->is_buffered = changes.is_buffered.value_or(node->is_buffered);
   co_return request.reply_success();
 }

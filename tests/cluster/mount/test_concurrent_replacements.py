@@ -1,0 +1,120 @@
+"""Calls on files and directories that another client replaces or moves."""
+
+import collections
+import errno
+import os
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs
+from mount_support import make_isolation_script, open_descriptor
+from mount_variants import repeat_in_background
+from test_kernel_attributes import requires_root
+
+
+def count_errors(function, duration=5):
+    counts = collections.Counter()
+    deadline = time.monotonic() + duration
+    while time.monotonic() < deadline:
+        try:
+            function()
+            counts["success"] += 1
+        except OSError as error:
+            counts[errno.errorcode[error.errno]] += 1
+    return counts
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue twice-replaced-file")
+def test_setxattr_by_path_succeeds_during_replacements(shared_directories):
+    local, remote = shared_directories
+    (remote / "file").touch()
+
+    def replace_file():
+        for mode in (0o644, 0o664):
+            path = remote / str(os.getpid())
+            path.touch()
+            path.chmod(mode)
+            path.rename(remote / "file")
+
+    with repeat_in_background(replace_file, 4):
+        counts = count_errors(lambda: os.setxattr(local / "file", "user.tag", b"1"))
+    assert set(counts) <= {"success", "ESTALE"} and counts["ESTALE"] < counts["success"]
+    check_known_issue(counts["ESTALE"] == 0, str(counts))
+
+
+@pytest.mark.parametrize("name", ["user.tag", "quorumfs.buffered"])
+def test_setxattr_by_path_succeeds_during_recreations(shared_cluster, shared_directories, name):
+    path = shared_directories[0] / "file"
+    path.touch()
+    client = quorumfs.FileSystem(shared_cluster.config_path)
+    with ThreadPoolExecutor(1) as pool:
+        future = pool.submit(
+            count_errors, lambda: client.recreate(f"/{path.parent.name}/file").close())
+        counts = count_errors(lambda: os.setxattr(path, name, b"1"))
+        future.result()
+    assert set(counts) == {"success"}, counts
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue old-parent-of-moved-directory")
+def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
+    local, remote = shared_directories
+    for name in ("old", "new"):
+        (remote / name).mkdir()
+        (remote / name / "state").symlink_to(name)
+    (remote / "old/job").mkdir()
+
+    def change_old_parent():
+        path = local / f"old/{os.getpid()}"
+        path.mkdir()
+        path.rmdir()
+
+    with open_descriptor(local / "old/job", os.O_PATH) as job, \
+            repeat_in_background(change_old_parent, 4):
+        time.sleep(0.3)
+        (remote / "old/job").rename(remote / "new/job")
+        parent_name = os.readlink("../state", dir_fd=job)
+    check_known_issue(parent_name == "new", f"parent_name={parent_name}")
+
+
+@requires_root
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue bind-mount-without-process")
+def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
+    local, remote = shared_directories
+    (local / "file").write_text("old")
+    (tmp_path / "target").touch()
+    script = (f"{make_isolation_script(local.parent)}; "
+              f"mount --bind {local}/file {tmp_path}/target; echo; exec sleep 100")
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script],
+                          stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        with open_descriptor(f"/proc/{holder.pid}/ns/mnt", os.O_RDONLY) as namespace:
+            holder.kill()
+            (remote / "next").write_text("new")
+            (remote / "next").rename(remote / "file")
+            # Exceeds the time for which a file without a claim is retained.
+            time.sleep(16)
+            result = subprocess.run(["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}",
+                                     "cat", tmp_path / "target"], capture_output=True, text=True)
+    assert result.stdout == "old" or "Stale file handle" in result.stderr, result.stderr
+    check_known_issue(result.stdout == "old", result.stderr)
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue contended-truncating-opens")
+def test_concurrent_truncating_opens_succeed_on_slow_disks(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    client = quorumfs.FileSystem(cluster.config_path)
+    for path in ("/a", "/b"):
+        client.mkdir(path)
+    client.open("/a/log", "xb").close()
+    client.rename("/a/log", "/b/log")
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 30)
+    with ThreadPoolExecutor(200) as executor:
+        opens = [executor.submit(client.open, "/b/log", "wb") for _ in range(200)]
+        errors = [error for future in opens if (error := future.exception(60))]
+    assert len(errors) < len(opens) and all(error.errno == errno.EIO for error in errors)
+    check_known_issue(not errors, f"{len(errors)} opens were refused")
