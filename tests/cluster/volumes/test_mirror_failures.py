@@ -118,6 +118,8 @@ def test_target_keeps_its_files_while_the_source_cannot_read_their_successors(
     cluster.run_command("volume", "create", "show")
     client = quorumfs.FileSystem(cluster.config_path)
     names, source = ["overwritten", "replaced"], Path("show")
+    # A read needs only its own shards, so the contents span all 10 data shards.
+    old_text, new_text = "first" * 2000, "FIRST" * 2000
     arguments = ["--to-directory", tmp_path]
 
     def store_file(name, contents):
@@ -128,21 +130,21 @@ def test_target_keeps_its_files_while_the_source_cannot_read_their_successors(
         cluster.run_command("put", "-r", local_path, "show")
 
     for name in names:
-        store_file(name, "first")
+        store_file(name, old_text)
     assert run_mirror(cluster, source, *arguments).returncode == 0
-    store_file("replaced", "FIRST")
+    store_file("replaced", new_text)
     with client.open("show/overwritten", "r+b") as file:
-        file.write(b"FIRST")
+        file.write(new_text.encode())
     cluster.kill_nodes(range(5))
     for new_name in ["a", "b"]:
         client.symlink("target", f"show/{new_name}")
         result = run_mirror(cluster, source, *arguments)
         assert result.returncode == 1 and (tmp_path / new_name).is_symlink()
-        assert all(name in result.stderr for name in names)
-        assert [(tmp_path / name).read_text() for name in names] == ["first"] * 2
+        assert all(name in result.stderr for name in names), result.stderr
+        assert [(tmp_path / name).read_text() for name in names] == [old_text] * 2
     cluster.start()
     wait_until(lambda: run_mirror(cluster, source, *arguments).returncode == 0)
-    assert [(tmp_path / name).read_text() for name in names] == ["FIRST"] * 2
+    assert [(tmp_path / name).read_text() for name in names] == [new_text] * 2
 
 
 def test_full_directory_recovers_once_the_source_has_shrunk(shared_cluster, source, tmp_path):
