@@ -47,6 +47,12 @@ Result<LocalEntry> LocalEntry::open_parent(const Descriptor& root, const std::st
       return make_system_error(errno_value, "open the directory of " + path);
     }
     directory = std::make_shared<Descriptor>(number);
+    if (name == ".") continue;
+    QFS_ASSIGN_OR_RETURN(const bool is_foreign,
+                         LocalEntry(directory, path + "/.").is_foreign_directory());
+    if (is_foreign)
+      return make_error(ErrorCode::kBusy, "{} in the target is in another file system or volume",
+                        path);
   }
   return LocalEntry(std::move(directory), path);
 }

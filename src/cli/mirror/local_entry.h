@@ -13,7 +13,7 @@ class LocalEntry {
   using OmissionHandler = std::function<void(const Error&)>;
 
   // `path` is relative to `root`, and may exceed PATH_MAX. Errors: kNotFound, also if one of its
-  // directories is another kind of file.
+  // directories is another kind of file; kBusy if one is foreign.
   static Result<LocalEntry> open_parent(const Descriptor& root, const std::string& path);
 
   Result<struct stat> get_status() const;

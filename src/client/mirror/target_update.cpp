@@ -142,18 +142,40 @@ Task<Result<std::vector<TargetUpdate::Item>>> TargetUpdate::process_items(std::v
     levels[order == Order::kChildrenFirst ? -depth : depth].push_back(std::move(item));
   }
   std::vector<Item> failed_items;
+  std::set<std::string> own_directories;
   const auto process_item = [&](const Item& item) -> Task<Result<void>> {
-    const Result<void> result = co_await handler(item);
+    Result<void> result = co_await check_not_in_other_mirror(item, own_directories);
+    if (result) result = co_await handler(item);
     if (result || is_transient_error(result.error())) co_return result;
     failed_items.push_back(item);
     co_return co_await pass_.check_no_outage(result.error());
   };
   for (const auto& level : levels) {
+    // The last level may have moved directories.
+    own_directories.clear();
     QFS_CO_RETURN_IF_ERROR(
         co_await run_until_error(level.second.size(), pass_.walk.get_file_concurrency(),
                                  [&](size_t index) { return process_item(level.second[index]); }));
   }
   co_return failed_items;
+}
+
+Task<Result<void>> TargetUpdate::check_not_in_other_mirror(const Item& item,
+                                                           std::set<std::string>& own_directories) {
+  // The source has had this entry itself.
+  if (item.link.name == kMirrorDirectoryName) co_return {};
+  for (size_t end = item.path.find('/'); end != std::string::npos;
+       end = item.path.find('/', end + 1)) {
+    std::string directory = item.path.substr(0, end);
+    if (directory == "." || own_directories.contains(directory)) continue;
+    const Result<TargetStatus> state =
+        co_await target_.get_status(fmt::format("{}/{}", directory, kMirrorDirectoryName));
+    if (state)
+      co_return make_error(ErrorCode::kBusy, "{} in the target is another mirror", directory);
+    if (!has_error(state, ErrorCode::kNotFound)) co_return Failure(state.error());
+    own_directories.insert(std::move(directory));
+  }
+  co_return {};
 }
 
 void TargetUpdate::mark_successors_stale(const std::vector<Item>& items) {
@@ -216,7 +238,12 @@ Task<Result<void>> TargetUpdate::place_file(const Item& item) {
   }
   for (const DiffLink& link : inode.links[kNewSide]) {
     const std::string path = get_target_path(kNewSide, link);
-    if (path != item.path) QFS_CO_RETURN_IF_ERROR(co_await target_.link_entry(item.path, path));
+    if (path != item.path) {
+      std::set<std::string> own_directories;
+      QFS_CO_RETURN_IF_ERROR(
+          co_await check_not_in_other_mirror({item.inode_id, path}, own_directories));
+      QFS_CO_RETURN_IF_ERROR(co_await target_.link_entry(item.path, path));
+    }
     pass_.walk.add_to_entry_count(1);
   }
   co_return {};

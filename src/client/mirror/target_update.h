@@ -32,6 +32,9 @@ class TargetUpdate {
   // Returns the items that have failed for another reason than an outage.
   Task<Result<std::vector<Item>>> process_items(std::vector<Item> items, Order order,
                                                 ItemHandler handler);
+  // `own_directories` caches the paths that have passed. Errors: kBusy.
+  Task<Result<void>> check_not_in_other_mirror(const Item& item,
+                                               std::set<std::string>& own_directories);
   // Marks the inodes that get the links of `items`, which still have their old inodes.
   void mark_successors_stale(const std::vector<Item>& items);
   std::string get_target_path(DiffSide side, const DiffLink& link,
