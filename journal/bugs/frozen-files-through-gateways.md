@@ -9,9 +9,10 @@ The test is `test_refused_write_does_not_fail_the_read_of_another_user`.
 
 ## The old handle of a frame stayed valid
 
-A workstation keeps the handle of a name until the directory changes or a GETATTR fails. A recreation changes no directory, and the mount reported the retained generation with the links of the new one.
-So a workstation would read the old frame for 8 s, or for as long as any mount had it open. Ganesha's GETATTR of a recreated generation now gives `ESTALE`.
-It was shown with libnfs, not with the kernel's client. The test is `test_handle_of_a_frame_is_stale_once_it_is_rendered_again`.
+A workstation keeps the handle of a name until the directory changes or the file has no links. A recreation changes no directory, and the mount reported the retained generation with the links of the new one.
+So a workstation would read the old frame for 8 s, or for as long as any mount had it open. Ganesha's GETATTR of a recreated generation now has no links, and its open gives `ESTALE`, except during a listing.
+A first fix gave `ESTALE` for the GETATTR, which failed 19% of the NFS 4 listings beside a render (`test_listing_succeeds_while_frames_are_rendered_again`).
+It was shown with libnfs, not with the kernel's client. The test is `test_handle_of_a_frame_has_no_links_once_it_is_rendered_again`.
 
 ## Shared locks were refused
 

@@ -77,7 +77,7 @@ class StagedUpdate {
 
   Result<void> write_chunk(uint64_t offset, std::string_view bytes) {
     if (!is_applied_) {
-      const Result<void> staged = stage_chunk(offset, bytes);
+      Result<void> staged = stage_chunk(offset, bytes);
       if (!is_space_error(staged)) return staged;
       QFS_RETURN_IF_ERROR(apply_staged_chunks());
     }

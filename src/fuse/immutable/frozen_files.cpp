@@ -7,6 +7,17 @@
 #include "fuse/mount_context.h"
 
 namespace quorumfs {
+namespace {
+
+// Ganesha opens each file of a listing for its attributes, and one error fails the whole listing.
+bool is_server_listing(const MountContext& context, pid_t thread_id) {
+  return std::ranges::any_of(context.open_directories, [&](const auto& entry) {
+    const auto& ids = entry.second->server_thread_and_node_ids;
+    return ids && ids->first == thread_id;
+  });
+}
+
+}  // namespace
 
 void FrozenFiles::detach_nodes_after_rollback() {
   const Epoch rollback_epoch = context_.client.get_cluster_view().get_map()->rollback_epoch();
@@ -34,6 +45,12 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     // A lookup can show a restore before the cluster map does.
     node->mapping.has_final_pages = false;
     co_return false;
+  }
+  // An NFS 4 client opens a cached name by its handle, and looks it up again only after ESTALE.
+  if (node->kernel_attributes.get_latest().link_count == 0 &&
+      context_.nfs_gateway.is_server_thread(thread_id) && !is_server_listing(context_, thread_id)) {
+    co_return make_error(ErrorCode::kFileGone, "inode_id={} was deleted or recreated",
+                         node->handle.inode_id);
   }
   if ((flags & O_ACCMODE) == O_RDONLY) co_return co_await verify_pages(node);
   if (context_.nfs_gateway.may_be_lock_open(thread_id, flags)) {

@@ -110,7 +110,7 @@ FileAttributes record_attributes(MountContext& context, MountNode& node,
   const uint64_t old_size = kernel_attributes.get_expected_size();
   FileAttributes recorded = attributes;
   // A recreation keeps the file's names. With a count of 0, the kernel refuses link(2) itself.
-  if (attributes.is_frozen && attributes.link_count == 0) {
+  if (attributes.is_frozen && attributes.link_count == 0 && !context.nfs_gateway.is_active()) {
     recorded.link_count = kernel_attributes.get_latest().link_count;
   }
   kernel_attributes.record_attributes(recorded, complete_time, context.get_time());

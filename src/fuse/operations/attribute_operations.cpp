@@ -69,17 +69,11 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(node);
   Result<FileAttributes> attributes = co_await context.client.get_attributes(node.handle);
-  if (attributes && attributes->is_frozen && attributes->link_count == 0) {
+  // An NFS client keeps the handle of a name until it has no links or the directory changes.
+  if (attributes && attributes->is_frozen && attributes->link_count == 0 &&
+      !context.nfs_gateway.is_active()) {
     // A recreation keeps the file's names.
     const auto current = co_await context.client.get_attributes({node.handle.inode_id, 0});
-    // An NFS client keeps the handle of a name until its GETATTR fails or the directory changes.
-    if (context.nfs_gateway.is_server_thread(thread_id)) {
-      QFS_CO_RETURN_IF_ERROR(current);
-      if (current->handle != node.handle) {
-        co_return make_error(ErrorCode::kFileGone, "inode_id={} was recreated",
-                             node.handle.inode_id);
-      }
-    }
     if (current) attributes->link_count = current->link_count;
     FileAttributes latest = record_attributes(context, node, *attributes, request_time);
     latest.link_count = attributes->link_count;

@@ -6,12 +6,14 @@ import errno
 import fcntl
 import os
 import struct
+import time
 import uuid
 
 import pytest
 
 from local_cluster import wait_until
-from mount_support import expect_errno, open_descriptor
+from mount_support import open_descriptor
+from mount_variants import repeat_in_background
 from nfs_support import REQUIRES_GANESHA, add_gateway
 
 pytestmark = REQUIRES_GANESHA
@@ -60,10 +62,10 @@ def test_workstation_takes_a_shared_lock(shared_cluster, gateway, kind):
 
 
 @pytest.mark.parametrize("has_viewer", [False, True])
-def test_handle_of_a_frame_is_stale_once_it_is_rendered_again(
+def test_handle_of_a_frame_has_no_links_once_it_is_rendered_again(
     gateway, shared_directories, has_viewer
 ):
-    """A workstation keeps a name's handle while its directory is unchanged and GETATTR succeeds."""
+    """A workstation keeps a handle while its directory is unchanged and its file has links."""
     directory = shared_directories[0]
     directory.chmod(0o755)
     os.setxattr(directory, "quorumfs.write_once", b"1")
@@ -75,6 +77,23 @@ def test_handle_of_a_frame_is_stale_once_it_is_rendered_again(
         if has_viewer:
             stack.enter_context(open_descriptor(shared_directories[1] / "frame", os.O_RDONLY))
         write_frozen_file(directory / "frame", b"new frame")
-        with expect_errno(errno.ESTALE):
-            get_link_count(client, file)
+        try:
+            assert get_link_count(client, file) == 0
+        except OSError as error:
+            assert error.errno == errno.ESTALE
         assert client.read_file(f"/{directory.name}/frame") == b"new frame"
+
+
+def test_listing_succeeds_while_frames_are_rendered_again(gateway, shared_directories):
+    def render_frames():
+        for name in names:
+            (directory / name).write_bytes(b"data")
+
+    directory, names = shared_directories[0], {f"frame{index}" for index in range(20)}
+    directory.chmod(0o755)
+    os.setxattr(directory, "quorumfs.write_once", b"1")
+    client = gateway.connect_client(5001, version=4)
+    with repeat_in_background(render_frames):
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            assert names <= client.list_directory(f"/{directory.name}")
