@@ -1,4 +1,4 @@
-# Sequential reads collapse on a slow link (open)
+# Sequential reads collapse on a slow link
 
 Found by a model testing the core with limited bandwidth.
 
@@ -6,6 +6,20 @@ Found by a model testing the core with limited bandwidth.
 
 **Cause.** Nothing limits the requested bytes to what the link delivers. When all shards are late together, `BatchRead` hedges with all 14. After 3 s, `SegmentReader` discards the shards that have arrived, and requests them again while the nodes still send the cancelled responses.
 
-**Left to try.** A window for reads like that for writes, and attempts that keep their shards. No fix has been attempted.
+A hedge is costly for a read within one shard: it requests 14 times its bytes. And the typical latency counted only unhedged reads, so it stayed at 2 ms where every read was hedged.
 
-**Test.** `test_sequential_reads_succeed_at_100_megabits_per_second` is expected to fail. It does not fail in every run.
+**Fix.** Four simulated readers, with the time as a multiple of what the link needs. The changes are cumulative:
+
+| Change | 100 Mbit/s | 30 Mbit/s |
+|---|---|---|
+| Read-ahead is limited to 750 ms of the measured rate | 2.2 | `EIO` |
+| 250 ms, which is below the stall timeout | 1.9 | `EIO` |
+| A redundant hedge of a slow read raises the typical latency | 1.5 | 2.1 |
+| The limit starts at 1 MiB instead of 4 | 1.4 | 2.4 |
+| No hedge while only earlier requests are being answered, for up to 2 s | 1.3 | 1.6 |
+
+**Cost.** A new client's read-ahead doubles from 1 MiB in each round trip. It stays small where the disks need over 250 ms. Where reads usually take over 50 ms, a hedge can start up to 2 s later.
+
+**What remains.** At 10 Mbit/s, the hedges of the first four reads alone fill the link for 6 s, before anything is known about it. Reads then give `EIO`.
+
+**Tests.** `SlowReaderTest`, and `test_sequential_reads_succeed_at_100_megabits_per_second`.

@@ -59,6 +59,7 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
       batcher_(runtime, session),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
+      read_ahead_limit_(get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
 
@@ -147,6 +148,7 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
 
 void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped,
                                   const RangeMapper& map_chunk) {
+  planner_.set_max_total_bytes(read_ahead_limit_.get_limit_bytes());
   const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
   for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
     const uint64_t boundary = (chunk.end / kReadAheadChunkBytes + 1) * kReadAheadChunkBytes;
@@ -169,6 +171,9 @@ Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, RangeMap
 
 void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
   if (extents.empty() || options_.max_read_ahead_bytes == 0) return;
+  const uint64_t pending_bytes =
+      get_read_ahead_budget(options_) - read_ahead_bytes_.get_available_units();
+  if (pending_bytes >= read_ahead_limit_.get_limit_bytes()) return;
   const Range range{0, FileExtent::from_proto(extents.back()).get_end()};
   if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.end)) {
     scope_.spawn(
@@ -177,9 +182,13 @@ void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
 }
 
 Task<void> FileReader::fetch_extents(MappedRange mapped, Semaphore::Permit permit) {
-  std::ignore = co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
-                                              mapped.range.get_length(),
-                                              runtime_.get_time() + options_.operation_timeout);
+  const TimePoint start_time = runtime_.get_time();
+  const uint64_t initial_bytes = read_ahead_limit_.get_delivered_bytes();
+  const Result<Buffer> data = co_await data_path_.read_data(
+      std::move(mapped.extents), mapped.range.begin, mapped.range.get_length(),
+      start_time + options_.operation_timeout);
+  read_ahead_limit_.record_fetch(data ? data->size() : 0, initial_bytes,
+                                 runtime_.get_time() - start_time);
 }
 
 }  // namespace quorumfs

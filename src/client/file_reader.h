@@ -4,6 +4,7 @@
 #include "client/data/data_path.h"
 #include "client/extent_query_batcher.h"
 #include "client/file_types.h"
+#include "client/read_ahead_limit.h"
 #include "client/read_ahead_planner.h"
 #include "protocol/file_extent.h"
 
@@ -53,6 +54,7 @@ class FileReader {
   prometheus::Counter& read_bytes_counter_;
   ExtentQueryBatcher batcher_;
   ReadAheadPlanner planner_;
+  ReadAheadLimit read_ahead_limit_;
   Semaphore read_ahead_bytes_;
   TaskScope scope_;
 };

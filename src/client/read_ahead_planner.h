@@ -22,6 +22,7 @@ class ReadAheadPlanner {
   ReadAheadPlanner(uint64_t max_window_bytes, uint64_t max_total_bytes)
       : max_window_bytes_(max_window_bytes), max_total_bytes_(max_total_bytes) {}
 
+  void set_max_total_bytes(uint64_t max_total_bytes) { max_total_bytes_ = max_total_bytes; }
   // Records a read of `range`, and returns the range to fetch now, which may be empty.
   Range plan_read_ahead(FileHandle handle, Range range, uint64_t file_size);
 
@@ -38,7 +39,7 @@ class ReadAheadPlanner {
   uint64_t count_active_streams(Stream& read_stream);
 
   const uint64_t max_window_bytes_;
-  const uint64_t max_total_bytes_;
+  uint64_t max_total_bytes_;
   uint64_t sequential_read_count_ = 0;
   uint64_t period_stream_count_ = 0;
   uint64_t previous_period_stream_count_ = 0;

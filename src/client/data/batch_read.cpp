@@ -10,6 +10,10 @@ namespace {
 
 // After this time a read turns to parity even without hedging or tokens.
 constexpr Duration kStallTimeout = 400ms;
+// A hedge that has not helped such a read has taken up to 14 times its bytes from the link.
+constexpr Duration kMinSlowLinkLatency = 50ms;
+// The responses that suggest such a queue can also be those of writes.
+constexpr Duration kMaxLinkQueueDuration = 2s;
 // A spare source adds a tenth to the bytes. Larger reads are mostly read-ahead, which hides delays.
 constexpr uint64_t kMaxSpareSourceBytes = 128 << 10;
 constexpr Duration kSpareSourcePeriod = 30s;
@@ -73,11 +77,11 @@ Task<Result<void>> BatchRead::run(Deadline deadline, ShardSet stalled_shards,
     }
     if (now >= stall_time) {
       stall_time = now + kStallTimeout;
-      stalled_shards_ |= find_stalled_shards(now);
+      if (!is_queued_on_link(start_time, now)) stalled_shards_ |= find_stalled_shards(now);
       is_hedged |= mark_late_shards(stalled_shards_ & get_pending_shards());
     } else if (now >= hedge_time) {
       hedge_time = kNoDeadline;
-      if (statistics_.hedge_policy.try_acquire_token()) {
+      if (!is_queued_on_link(start_time, now) && statistics_.hedge_policy.try_acquire_token()) {
         statistics_.hedge_counter.Increment();
         is_hedged |= mark_late_shards(get_pending_shards());
       }
@@ -181,6 +185,7 @@ Task<Result<Buffer>> BatchRead::fetch_from_node(NodeHealth& node, int shard_inde
   request.set_segment_id(segment_id_);
   request.set_shard_index(shard_index);
   *request.mutable_ranges() = ranges.to_proto();
+  const TimePoint request_time = context_.runtime.get_time();
   auto response = co_await context_.rpc_client.call_with_payload(node.peer, kReadFragment, request,
                                                                  {}, deadline_, lane_);
   if (response && response->payload.size() != ranges.get_total_length()) {
@@ -189,6 +194,7 @@ Task<Result<Buffer>> BatchRead::fetch_from_node(NodeHealth& node, int shard_inde
   }
   if (response) {
     health_.record_response(node, lane_);
+    statistics_.answered_request_time = std::max(statistics_.answered_request_time, request_time);
     co_return std::move(response->payload);
   }
   const ErrorCode code = response.error().code;
@@ -256,6 +262,21 @@ ShardSet BatchRead::get_pending_shards() const {
   return pending_shards;
 }
 
+// Returns true if reads are slow, and only earlier requests are being answered. Those include the
+// cancelled ones of hedges.
+bool BatchRead::is_queued_on_link(TimePoint start_time, TimePoint now) const {
+  if (statistics_.typical_latency <= kMinSlowLinkLatency ||
+      statistics_.answered_request_time >= start_time || now >= start_time + kMaxLinkQueueDuration)
+    return false;
+  return std::ranges::any_of(shards_, [&](const Shard& shard) {
+    if (shard.nodes.empty()) return false;
+    const Peer& peer = shard.nodes.back()->peer;
+    return std::max(context_.rpc_client.get_last_response_time(peer, Lane::kSmallData),
+                    context_.rpc_client.get_last_response_time(peer, Lane::kBulk)) >
+           std::max(start_time, now - kStallTimeout);
+  });
+}
+
 // A node that answers other requests has a queue, which more requests would only lengthen, or a
 // hung disk. It gets twice the time, and then counts only if parity can replace all such shards.
 ShardSet BatchRead::find_stalled_shards(TimePoint now) const {
@@ -309,7 +330,14 @@ void BatchRead::record_success(bool is_hedged, Duration latency) {
     if (context_.options.use_avoidance)
       health_.start_latency_probe(*shard.nodes.back(), lane_, statistics_.typical_latency);
   }
-  if (late_count == 0) return statistics_.hedge_policy.record_redundant_hedge();
+  if (late_count == 0) {
+    // On a slow link every read is hedged, so none would raise the average.
+    if (latency > kMinSlowLinkLatency) {
+      statistics_.typical_latency =
+          std::max(statistics_.typical_latency, std::min(latency, kStallTimeout));
+    }
+    return statistics_.hedge_policy.record_redundant_hedge();
+  }
   statistics_.spare_source_end_time = context_.runtime.get_time() + kSpareSourcePeriod;
 }
 

@@ -19,6 +19,8 @@ struct ReadStatistics {
   Duration typical_latency = 2ms;
   // Until then nodes are expected to be slow, because a hedge has won.
   TimePoint spare_source_end_time;
+  // When the latest request was sent that has been answered.
+  TimePoint answered_request_time;
   prometheus::Counter& hedge_counter;
   prometheus::Counter& decode_counter;
   prometheus::Counter& checksum_mismatch_counter;
@@ -80,6 +82,7 @@ class BatchRead {
   // Starts requests until `source_count` sources have arrived or are expected in time.
   void request_sources(int source_count);
   ShardSet get_pending_shards() const;
+  bool is_queued_on_link(TimePoint start_time, TimePoint now) const;
   ShardSet find_stalled_shards(TimePoint now) const;
   // Returns true if any shard is late.
   bool mark_late_shards(ShardSet late_shards);

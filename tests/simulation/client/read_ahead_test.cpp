@@ -1,0 +1,47 @@
+// Sequential reads on a slow link. Durations are in virtual time.
+#include "client_fixture.h"
+#include "support/known_issue.h"
+
+namespace quorumfs {
+namespace {
+
+// The parameter is the link's rate in Mbit/s.
+class SlowReaderTest : public ClientFixture, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowReaderTest, testing::Values(10, 20, 30, 100));
+
+TEST_P(SlowReaderTest, ReadAheadDoesNotFloodTheLink) {
+  constexpr int kMinMegabitsPerSecond = 20;
+  constexpr uint64_t kReadLength = 128 << 10;
+  const double bytes_per_second = GetParam() * 1e6 / 8;
+  const uint64_t file_size = kReadLength * 3 * GetParam();
+  const auto read_sequentially = [&](FileHandle handle) -> Task<Result<void>> {
+    for (uint64_t offset = 0; offset < file_size; offset += kReadLength)
+      QFS_CO_RETURN_IF_ERROR(co_await first->read_file(handle, offset, kReadLength));
+    co_return Result<void>{};
+  };
+  const Buffer data = Buffer::copy_from(std::string(file_size, 'a'));
+  std::vector<Task<Result<void>>> reads;
+  for (const char* name : {"a", "b", "c", "d"}) {
+    const FileHandle handle = create_file(name);
+    get_value(run(*second, second->write_file(handle, 0, data)));
+    reads.push_back(read_sequentially(handle));
+  }
+  const double total_bytes = static_cast<double>(reads.size() * file_size);
+  simulator.get_host("first").get_inbound_link().set_limits({.bytes_per_second = bytes_per_second});
+  int failure_count = 0;
+  for (const Result<void>& result : run(*first, run_all(std::move(reads)))) {
+    EXPECT_TRUE(result || has_error(result, ErrorCode::kUnavailable));
+    failure_count += !result;
+  }
+  if (GetParam() < kMinMegabitsPerSecond) {
+    return check_known_issue(failure_count == 0, "the first hedges flood a slow link",
+                             failure_count);
+  }
+  EXPECT_EQ(failure_count, 0);
+  // The hedges of the first reads precede any knowledge of the link.
+  EXPECT_LT(to_seconds(elapsed), 2 * total_bytes / bytes_per_second + 10);
+}
+
+}  // namespace
+}  // namespace quorumfs
