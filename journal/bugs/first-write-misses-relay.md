@@ -1,4 +1,4 @@
-# A client's first write is refused if it cannot reach two other leaders (open)
+# A client's first write is refused if it cannot reach two other leaders
 
 Found by a model testing the deadlines.
 
@@ -14,6 +14,8 @@ Found by a model testing the deadlines.
 The first guess was that more empty segments cause the probes. That is at most a part of it: with seeds 1 to 8, the unchanged client has 72 to 295 probes, and the second attempt 72 to 241.
 So seed 6 exceeded the limit without either change. [That cause](new-leader-probes-twice.md) is fixed.
 
-**Left to try.** Keep the timeout of 6 s, and let an option of the call check the route early.
+**Fix.** The request keeps its timeout of 6 s, but checks its route as often as a commit does during its first second. One early check would not suffice, because a newly found leader is not checked for 300 ms.
 
-**Test.** `ClientWithoutASegmentWritesAlthoughItCannotReachTwoOtherLeaders`, which is reported as skipped while it fails.
+**Cost.** Route probes of clients that wait over 300 ms for a segment.
+
+**Test.** `ClientWithoutASegmentWritesAlthoughItCannotReachTwoOtherLeaders`.

@@ -2,6 +2,7 @@
 
 #include "cluster/partition_counts.h"
 #include "protocol/segment_methods.h"
+#include "protocol/write_deadline.h"
 
 namespace quorumfs {
 namespace {
@@ -31,9 +32,13 @@ Task<Result<SegmentId>> RemoteSegmentDirectory::open_segment(SegmentNodes nodes,
   request.set_min_epoch(min_epoch);
 
   Result<SegmentId> result = make_error(ErrorCode::kUnavailable, "no partition answered");
+  const GroupCallOptions options{
+      .urgency_deadline =
+          runtime_.get_time() + get_shard_timeout(kDefaultWriteTimeout, kDefaultCommitReserve)};
   WaitQueue attempt_finished;
   const auto call_partition = [&](PartitionId partition) -> Task<void> {
-    auto response = co_await group_client_.call(partition, kOpenSegment, request, deadline);
+    auto response =
+        co_await group_client_.call(partition, kOpenSegment, request, deadline, options);
     if (!result) result = std::move(response).map(&proto::OpenSegmentResponse::segment_id);
     attempt_finished.notify_all();
   };

@@ -36,6 +36,8 @@ struct GroupCallOptions {
   bool is_long_running = false;
   // A call to the leader that has had no effect by then fails with a definite error.
   Deadline send_deadline = kNoDeadline;
+  // Until then a write may wait for the call, so its route is checked as often as a commit's.
+  Deadline urgency_deadline;
   // Replaces the method's id in a call to the leader once an attempt has been unanswered.
   std::optional<uint16_t> repetition_method_id;
   // MetadataSession waits until then for the settlement of an unknown outcome.

@@ -64,6 +64,11 @@ class LeaderCall {
   // A call ends early only with a definite error.
   Deadline get_end_time() const { return may_have_effect_ ? call_.deadline : send_deadline_; }
 
+  Duration get_route_check_interval() const {
+    return runtime_.get_time() < call_.options.urgency_deadline ? LeaderRoute::kProbeInterval
+                                                                : route_check_interval_;
+  }
+
   bool is_leader_known() const { return call_.locator.get_leadership().leader_id != 0; }
 
   // Returns nullopt if there is a later leader or another route, or the call ends before a response
@@ -155,7 +160,7 @@ class LeaderCall {
         compare_routes();
       }
       if (now >= route_check_time_) {
-        route_check_time_ = now + route_check_interval_;
+        route_check_time_ = now + get_route_check_interval();
         check_route();
       }
       co_await subscription_.changed.wait(
@@ -184,7 +189,7 @@ class LeaderCall {
       std::clamp<Duration>((call_.deadline - runtime_.get_time() - kMaxRepetitionTimeout) / 2,
                            LeaderRoute::kProbeInterval, kMaxRouteCheckInterval);
   TimePoint route_check_time_ =
-      runtime_.get_time() + std::max(route_check_delay_, route_check_interval_);
+      runtime_.get_time() + std::max(route_check_delay_, get_route_check_interval());
   // Of the current attempt.
   Leadership leadership_;
   NodeId relay_id_ = 0;

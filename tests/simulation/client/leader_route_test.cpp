@@ -1,6 +1,5 @@
 // A client that cannot reach a leader which the other members still follow.
 #include "client_fixture.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -72,7 +71,7 @@ TEST_F(FirstWriteRouteTest, ClientWithoutASegmentWritesAlthoughItCannotReachTwoO
     EXPECT_TRUE(result || has_error(result, ErrorCode::kOverloaded));
     refusal_count += !result;
   }
-  check_known_issue(refusal_count == 0, "first writes are refused", refusal_count);
+  EXPECT_EQ(refusal_count, 0);
 }
 
 TEST_F(LeaderRouteTest, PausedRelayDoesNotDeliverTheMutationOfADeadClient) {
