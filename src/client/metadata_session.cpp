@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "client/change_interrupter.h"
 #include "protocol/write_deadline.h"
 
 namespace quorumfs {
@@ -32,6 +33,39 @@ MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
 Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::MutationRequest request,
                                                                      Deadline deadline,
                                                                      GroupCallOptions options) {
+  std::shared_ptr<ChangeInterrupter> interrupter = find_interrupter(request);
+  if (!interrupter) return send_attempt(std::move(request), deadline, options);
+  options.settlement_deadline = std::max(options.settlement_deadline, deadline);
+  return interrupter->run_change(
+      [this, interrupter, request = std::move(request), options](Deadline attempt_deadline) {
+        return send_attempt(request, attempt_deadline, options);
+      },
+      deadline);
+}
+
+std::shared_ptr<ChangeInterrupter> MetadataSession::make_changes_interruptible(
+    InodeId inode_id, Duration attempt_timeout) {
+  std::erase_if(interrupters_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<ChangeInterrupter> interrupter = interrupters_[inode_id].lock();
+  if (!interrupter) interrupter = std::make_shared<ChangeInterrupter>(runtime_, attempt_timeout);
+  interrupters_[inode_id] = interrupter;
+  return interrupter;
+}
+
+std::shared_ptr<ChangeInterrupter> MetadataSession::find_interrupter(
+    const proto::MutationRequest& request) const {
+  if (!request.has_set_attributes() && !request.has_allocate_range() &&
+      !request.has_set_extended_attribute()) {
+    return nullptr;
+  }
+  const std::optional<FileHandle> handle = find_mutated_handle(request);
+  const auto found = handle ? interrupters_.find(handle->inode_id) : interrupters_.end();
+  return found != interrupters_.end() ? found->second.lock() : nullptr;
+}
+
+Task<Result<proto::MutationResponse>> MetadataSession::send_attempt(proto::MutationRequest request,
+                                                                    Deadline deadline,
+                                                                    GroupCallOptions options) {
   const PartitionId partition_id = get_mutation_partition(request);
   while (true) {
     QFS_CO_RETURN_IF_ERROR(

@@ -12,6 +12,8 @@
 
 namespace quorumfs {
 
+class ChangeInterrupter;
+
 // Returns whether a mutation failed because its partition did not process it in time.
 template <typename T>
 bool is_transient_failure(const Result<T>& result) {
@@ -33,6 +35,10 @@ class MetadataSession {
   Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
                                                       Deadline deadline,
                                                       GroupCallOptions options = {});
+
+  // While the result exists, it runs the new changes of the inode's size and attributes.
+  std::shared_ptr<ChangeInterrupter> make_changes_interruptible(InodeId inode_id,
+                                                                Duration attempt_timeout);
 
   // Sends a request that changes nothing.
   template <typename Request, typename Response>
@@ -102,6 +108,9 @@ class MetadataSession {
     WaitQueue became_settled;
   };
 
+  std::shared_ptr<ChangeInterrupter> find_interrupter(const proto::MutationRequest& request) const;
+  Task<Result<proto::MutationResponse>> send_attempt(proto::MutationRequest request,
+                                                     Deadline deadline, GroupCallOptions options);
   Task<Result<proto::MutationResponse>> send_sequence(PartitionId partition_id,
                                                       proto::MutationRequest request,
                                                       Deadline deadline, GroupCallOptions options);
@@ -124,6 +133,7 @@ class MetadataSession {
   std::map<PartitionId, PartitionState> partitions_;
   // By sequence.
   std::map<uint64_t, UnsettledChange> unsettled_changes_;
+  std::map<InodeId, std::weak_ptr<ChangeInterrupter>> interrupters_;
   WaitQueue change_settled_;
   TaskScope scope_;
 };

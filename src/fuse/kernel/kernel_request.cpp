@@ -156,9 +156,13 @@ Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> no
                                                    KernelLock lock) {
   // The kernel repeats a failed page read, and can get the page's lock again before the write.
   const auto timeout = context_.recent_timeouts.find(node_id_);
-  if (timeout == context_.recent_timeouts.end() || !timeout->second.breaker.is_open(start_time_))
-    co_await runtime_.sleep_for(context_.client.get_write_timeout() * 3 / 4);
-  co_await wait_for_blocked_write(context_, std::move(node), lock);
+  const bool is_repetition =
+      timeout != context_.recent_timeouts.end() && timeout->second.breaker.is_open(start_time_);
+  co_await wait_for_blocked_write(context_, std::move(node), lock,
+                                  is_repetition ? 0s : get_blocking_timeout(context_));
+  // The write has no time left for an attempt of its own.
+  open_breaker(std::nullopt);
+  if (lock == KernelLock::kContents) co_return;
   is_blocking_write_ = true;
   runtime_.schedule(*this);
 }
@@ -326,8 +330,6 @@ void KernelRequest::run() {
     return;
   }
   if (is_blocking_write_) {
-    // The write has no time left for an attempt of its own.
-    open_breaker(std::nullopt);
     return abort_handler(
         {is_metadata_mutation(opcode_) ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable,
          "a write has waited for this request in the kernel until its deadline"});

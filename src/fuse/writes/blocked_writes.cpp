@@ -1,5 +1,9 @@
 #include "fuse/writes/blocked_writes.h"
 
+#include <fcntl.h>
+
+#include "client/change_interrupter.h"
+#include "client/metadata_session.h"
 #include "fuse/caller/mapping_query.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/mount_context.h"
@@ -28,8 +32,14 @@ std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header) {
       if (reinterpret_cast<const fuse_read_in*>(&header + 1)->lock_owner != 0) return {};
       return KernelLock::kPage;
     case FUSE_SETATTR:
-      if (reinterpret_cast<const fuse_setattr_in*>(&header + 1)->valid & FATTR_SIZE) return {};
+      if (reinterpret_cast<const fuse_setattr_in*>(&header + 1)->valid & FATTR_SIZE)
+        return KernelLock::kContents;
       return KernelLock::kInode;
+    case FUSE_OPEN:
+      if (!(reinterpret_cast<const fuse_open_in*>(&header + 1)->flags & O_TRUNC)) return {};
+      return KernelLock::kContents;
+    case FUSE_FALLOCATE:
+      return KernelLock::kContents;
     case FUSE_GETATTR:
       // That of lseek(2) names its descriptor.
       if (!(reinterpret_cast<const fuse_getattr_in*>(&header + 1)->getattr_flags & FUSE_GETATTR_FH))
@@ -43,8 +53,21 @@ std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header) {
   }
 }
 
+Duration get_blocking_timeout(const MountContext& context) {
+  return context.client.get_write_timeout() * 3 / 4;
+}
+
 Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNode> node,
-                                  KernelLock lock) {
+                                  KernelLock lock, Duration min_duration) {
+  Runtime& runtime = context.client.get_runtime();
+  const TimePoint cancellation_time = runtime.get_time() + min_duration;
+  std::shared_ptr<ChangeInterrupter> interrupter;
+  if (lock != KernelLock::kPage) {
+    interrupter = context.client.get_metadata_session().make_changes_interruptible(
+        node->handle.inode_id, get_blocking_timeout(context));
+  }
+  // The search precedes the end of a change's first attempt.
+  co_await runtime.sleep_for(min_duration * 2 / 3);
   const auto is_blocked =
       [inode_id = node->handle.inode_id, lock,
        device_number = context.session.get_identity().device_number](const BlockedWrite& write) {
@@ -62,10 +85,18 @@ Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNo
       const auto find_write = [writes, is_blocked] {
         return std::ranges::any_of(writes, is_blocked);
       };
-      if (!writes.empty() && co_await context.caller_inspector.run_memory_reader(find_write))
-        co_return;
+      if (!writes.empty() && co_await context.caller_inspector.run_memory_reader(find_write)) {
+        if (interrupter && interrupter->has_running_changes()) {
+          if (co_await interrupter->interrupt_changes()) co_return;
+        } else if (lock != KernelLock::kContents && runtime.get_time() >= cancellation_time) {
+          co_return;
+        }
+      }
     }
-    co_await context.client.get_runtime().sleep_for(kSearchInterval);
+    const TimePoint now = runtime.get_time();
+    co_await runtime.sleep_until(now < cancellation_time
+                                     ? std::min(now + kSearchInterval, cancellation_time)
+                                     : now + kSearchInterval);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/time.h"
 #include "io/runtime/task.h"
 
 namespace quorumfs {
@@ -13,13 +14,18 @@ namespace quorumfs {
 struct MountContext;
 struct MountNode;
 
-enum class KernelLock { kInode, kPage };
+// kContents is the inode's lock during a truncation or allocation, whose handler must not be
+// cancelled.
+enum class KernelLock { kInode, kContents, kPage };
 
-// Returns the lock that the caller of a request holds, if the request may be cancelled for a write.
-// A truncation may not, because it could then be applied after that write.
+// Returns the lock that the caller of a request holds, if the request may fail for a write.
 std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header);
-// Returns once a write to the node waits for a lock of that kind.
+// Returns how long such a request may delay a write.
+Duration get_blocking_timeout(const MountContext& context);
+// Returns once a write to the node waits for `lock`, and the request that holds it has failed or
+// may be cancelled. That request gets at least `min_duration`. Start it before the request's
+// handler.
 Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNode> node,
-                                  KernelLock lock);
+                                  KernelLock lock, Duration min_duration);
 
 }  // namespace quorumfs

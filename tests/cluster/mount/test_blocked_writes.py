@@ -12,10 +12,12 @@ from mount_support import expect_errno, open_descriptor, start_process
 from test_mapping_limits import wait_for_request
 
 CALLS = {
-    "fchmod": lambda descriptor, _: os.fchmod(descriptor, 0o600),
-    "futimens": lambda descriptor, _: os.utime(descriptor),
-    "lseek": lambda descriptor, _: os.lseek(descriptor, 0, os.SEEK_END),
-    "page_fault": lambda _, mapping: mapping[0],
+    "ftruncate": lambda writer, reader, mapping: os.ftruncate(writer, 1),
+    "fchmod": lambda writer, reader, mapping: os.fchmod(reader, 0o600),
+    "futimens": lambda writer, reader, mapping: os.utime(reader),
+    "lseek": lambda writer, reader, mapping: os.lseek(reader, 0, os.SEEK_END),
+    "page_fault": lambda writer, reader, mapping: mapping[0],
+    "fallocate": lambda writer, reader, mapping: os.posix_fallocate(writer, 0, 100),
 }
 # The deadline of 2 s, and a margin for a loaded machine. Those calls time out after 10 s.
 MAX_WRITE_SECONDS = 4
@@ -29,7 +31,7 @@ def test_write_is_refused_in_time_behind_other_calls(start_cluster):
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         faulthandler.disable()
         with contextlib.suppress(OSError):
-            CALLS[name](*files[name][1:])
+            CALLS[name](*files[name])
 
     with contextlib.ExitStack() as stack:
         files = {}

@@ -1,4 +1,6 @@
 // A mutation that has timed out never follows a later acknowledged change.
+#include "client/change_interrupter.h"
+#include "client/metadata_session.h"
 #include "partition_outage_fixture.h"
 
 namespace quorumfs {
@@ -43,6 +45,42 @@ TEST_F(DelayedMutationTest, WriteThatArrivesAfterItsDeadlineIsNotApplied) {
   create_file("file", CreateMode::kTruncate);
   simulator.unblock_all_links();
   simulator.run_for(5s);
+  EXPECT_EQ(read_text(*second), "");
+}
+
+TEST_F(DelayedMutationTest, InterruptedTruncationDoesNotFollowAnotherClientsWrite) {
+  get_value(append_text(*first, "a"));
+  simulator.run_for(3s);
+  get_value(append_text(*first, "b"));
+  const auto interrupter =
+      first->get_metadata_session().make_changes_interruptible(file.inode_id, 1500ms);
+  block_requests_to_metadata("first");
+  std::optional<Result<FileAttributes>> result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->set_attributes(file, {.size = 0}), result));
+  simulator.run_for(1s);
+  EXPECT_TRUE(run(*first, interrupter->interrupt_changes()));
+  EXPECT_LE(elapsed, 500ms);
+  ASSERT_TRUE(result);
+  EXPECT_TRUE(is_error(*result, ErrorCode::kOutcomeUnknown));
+  get_value(append_text(*second, "c"));
+  simulator.unblock_all_links();
+  simulator.run_for(15s);
+  EXPECT_EQ(read_text(*second), "abc");
+}
+
+TEST_F(DelayedMutationTest, InterruptibleTruncationOutlastsAnOutage) {
+  get_value(append_text(*first, "a"));
+  const auto interrupter =
+      first->get_metadata_session().make_changes_interruptible(file.inode_id, 1500ms);
+  block_requests_to_metadata("first");
+  std::optional<Result<FileAttributes>> result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->set_attributes(file, {.size = 0}), result));
+  simulator.run_for(6s);
+  simulator.unblock_all_links();
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 4s));
+  EXPECT_TRUE(is_ok(*result));
   EXPECT_EQ(read_text(*second), "");
 }
 
