@@ -38,3 +38,16 @@ So the collapse is gone, but three runs without a failed job have not been shown
 Mounts whose jobs resolve existing paths still poll, at about a third of the earlier cost per process. That is negligible for one mount per machine.
 
 **Test.** `test_slow_appends_to_a_new_file_start_no_search`. It asserts the absence of searches, because tests assert no speed.
+
+## Why a write fails at all
+
+There is no third regression. In the 2.5 s of the burst, 0.5.0 used 16.6 s of processor time and this version 17.4 s, with equal profiles and 3% idle time on the 8 CPUs.
+Each logged failure was a part of a frame with 9 to 11 durable shards and no failed node after 1 s. That limit leaves 0.9 s for a commit, although a part has none.
+
+**Fix.** A part whose nodes are only busy after 1 s waits for them until 1.75 s, and the commit of the parts gets its own timeout. Silent nodes still fail it after 1 s.
+
+**Rejected.** A part could also use the time that the earlier ones have left. But hung disks look like busy nodes, so the refusal would exceed 2 s.
+
+**Cost.** On a starved machine, a write of over 1 MiB on a mount now succeeds late where it was refused sooner. The bound for N parts is 1.75 s x N + 1.9 s instead of 1 s x N + 0.9 s.
+
+**Tests.** `PartsOfAWriteNeedNoCommitReserve` and `WriteInPartsIsRefusedInTimeDuringAnOutage`.

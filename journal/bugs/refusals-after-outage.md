@@ -1,4 +1,4 @@
-# Writes are refused just after a network outage (open)
+# Writes are refused just after a network outage
 
 **Found by** a model testing the runtime and the transport.
 
@@ -12,8 +12,6 @@ Their connections were probably still open and in TCP's backoff. The change was 
 Two other changes were considered and not built. Letting a refused write reopen silent connections cannot tell an outage from an overload, in which it would
 add handshakes to nodes that are already late. Letting the write wait longer gives up the immediate refusals during an outage.
 
-**Test.** `OutageRecoveryTest`, which is reported as skipped while it fails.
-
 ## A prototype that detects the outage with datagrams
 
 When a circuit breaker opens, the client pings one storage node per 100 ms with a datagram for method 0, which needs no disk. Five unanswered pings and then an answered one mean that an outage has ended.
@@ -26,3 +24,14 @@ Slow disks and four paused nodes caused no reset.
 | Refusals 200 ms after 101 simulated outages of 2 to 12 s | Not run | 0 |
 
 The remaining refusal began 0.2 s after its outage, and its cause is unknown. The prototype is not in the product, because it closes connections and has not run against the overload and fault tests.
+
+## Fix
+
+`OutageDetector` is that prototype with one more condition: a ping counts as lost only while no connection of the client has a response either. An overload therefore closes no connection.
+The five outages on real processes then had no refusal, against 5 before, in one run each.
+
+**Cost.** Ten datagrams per second while a breaker is open, and one handshake per silent connection after an outage.
+
+**What remains.** Where UDP is blocked, or round trips exceed 100 ms, the first response on any connection ends the outage, so refusals can last as before.
+
+**Test.** `OutageRecoveryTest`.

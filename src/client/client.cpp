@@ -49,7 +49,7 @@ Client::Components::Components(Runtime& runtime, Network& network,
       lock_manager(runtime, session, session_set, options),
       claim_reporter(runtime, session, session_set),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
-      writer(runtime, session, data_path, lock_manager, options),
+      writer(runtime, session, data_path, lock_manager, outage_detector, options),
       reader(runtime, session, data_path, final_extents, options) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,

@@ -41,7 +41,8 @@ struct WriteOptions {
   // If present, the data is stored at once, but committed only after this event is set. Until then
   // a cancellation applies nothing. If it is set too late, the error is kOverloaded.
   Event* commit_gate = nullptr;
-  // Longer data is stored in parts, each with its own timeout, and then committed at once.
+  // Longer data is stored in parts, and then committed at once. Each part and the commit have their
+  // own timeout.
   size_t part_length = SIZE_MAX;
   // If present, the write gives kWouldBlock unless its range is within the file and has exactly
   // these extents, which are at most kMaxExtentPageLength.

@@ -54,6 +54,7 @@ struct Client::Components {
   WriterRegistry writer_registry{runtime, session, lock_manager, options.operation_timeout};
   ClaimReporter claim_reporter;
   ActivityReporter activity_reporter;
+  OutageDetector outage_detector{rpc_client, cluster_view, data_path};
   FileWriter writer;
   FileReader reader;
   InodeId root_inode_id = kRootInodeId;

@@ -16,6 +16,8 @@ constexpr int kCommitLatencyDivisor = 3;
 constexpr int kMaxPartAttemptCount = 3;
 // How long a write that a partition's circuit breaker refuses waits for the state of its file.
 constexpr Duration kRefusalQueryTimeout = 150ms;
+// The same for a query that no write waits for.
+constexpr Duration kBackgroundQueryTimeout = 2s;
 
 // Returns what a commit counts for in its partition's window. The storage window suffices to limit
 // those of large writes, whose latency is mostly the wait behind shards on the client's link.
@@ -48,11 +50,13 @@ void append_extents(std::vector<proto::Extent>& extents, std::vector<proto::Exte
 }  // namespace
 
 FileWriter::FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       LockManager& lock_manager, const ClientOptions& options)
+                       LockManager& lock_manager, OutageDetector& outage_detector,
+                       const ClientOptions& options)
     : runtime_(runtime),
       session_(session),
       data_path_(data_path),
       lock_manager_(lock_manager),
+      outage_detector_(outage_detector),
       options_(options),
       latency_histogram_(runtime.get_metrics().get_latency_histogram(
           "client_write_seconds", "Duration of acknowledged writes")),
@@ -134,14 +138,14 @@ Result<void> FileWriter::validate_write(const Write& write) const {
   return {};
 }
 
-Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
+Task<Result<WriteResult>> FileWriter::execute_write(Write& write) {
   QFS_CO_RETURN_IF_ERROR(validate_write(write));
   if (write.data.empty()) {
     co_return WriteResult{.offset = write.offset == kAppendOffset ? 0 : write.offset};
   }
   Target& partition = get_partition(write.handle);
   if (partition.reachability.is_unreachable()) {
-    QFS_CO_RETURN_IF_ERROR(co_await admit_to_unreachable_partition(write.handle));
+    QFS_CO_RETURN_IF_ERROR(co_await admit_to_unreachable_partition(write));
   }
   GoneFileTable::UncheckedWrite unchecked_write{.handle = write.handle};
   gone_files_.add_write(unchecked_write);
@@ -162,29 +166,37 @@ Task<Result<WriteResult>> FileWriter::execute_write(const Write& write) {
   co_return result;
 }
 
-Task<void> FileWriter::query_unreachable_partition(FileHandle handle) {
+Task<void> FileWriter::query_unreachable_partition(FileHandle handle, Deadline deadline) {
   GoneFileTable::UncheckedWrite unchecked_write{.handle = handle};
   gone_files_.add_write(unchecked_write);
-  const Result<void> result = co_await gone_files_.query_generation(
-      unchecked_write, runtime_.get_time() + kRefusalQueryTimeout);
-  get_partition(handle).was_last_query_answered = result.has_value();
+  const TimePoint start_time = runtime_.get_time();
+  const Result<void> result = co_await gone_files_.query_generation(unchecked_write, deadline);
+  get_partition(handle).was_last_query_fast =
+      result && runtime_.get_time() <= start_time + kRefusalQueryTimeout;
 }
 
 // A partition that is too slow for commits may still acknowledge deletions and answer queries. A
-// refusal waits for its query only then.
-Task<Result<void>> FileWriter::admit_to_unreachable_partition(FileHandle handle) {
+// write that directly follows a refusal may have been queued behind it, so it waits only for a fast
+// query.
+Task<Result<void>> FileWriter::admit_to_unreachable_partition(const Write& write) {
+  const FileHandle handle = write.handle;
   Target& partition = get_partition(handle);
-  if (partition.was_last_query_answered) {
-    co_await query_unreachable_partition(handle);
+  const TimePoint now = runtime_.get_time();
+  if (!partition.reachability.has_recent_refusal()) {
+    partition.background_query.cancel_all();
+    co_await query_unreachable_partition(handle, write.data_deadline);
+  } else if (partition.was_last_query_fast) {
+    co_await query_unreachable_partition(handle, now + kRefusalQueryTimeout);
   } else if (partition.background_query.get_task_count() == 0) {
-    partition.background_query.spawn(query_unreachable_partition(handle));
+    partition.background_query.spawn(
+        query_unreachable_partition(handle, now + kBackgroundQueryTimeout));
   }
   const Result<void> admission = co_await partition.reachability.admit_write();
   QFS_CO_RETURN_IF_ERROR(gone_files_.check_not_gone(handle));
   co_return admission;
 }
 
-Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
+Task<Result<WriteResult>> FileWriter::store_and_commit(Write& write) {
   QFS_CO_RETURN_IF_ERROR(quota_refusals_.check_not_refused(write.handle, runtime_.get_time()));
   const auto pending_slot = pending_write_slots_.try_acquire();
   if (!pending_slot) {
@@ -207,6 +219,7 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(const Write& write) {
       append_extents(*write.stored_extents, std::move(*extents));
       if (!write.is_last_part) co_return WriteResult{};
       extents = *write.stored_extents;
+      start_timeout(write);
     }
     if (write.options.commit_gate != nullptr &&
         !co_await write.options.commit_gate->wait(write.data_deadline)) {
@@ -232,8 +245,12 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
                                                   WriteWindow::kRequestBytes);
   QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
   const TimePoint start_time = runtime_.get_time();
-  auto extents = co_await data_path_.write_data(write.data, write.data_deadline);
-  record_outcome(storage_, extents, start_time, write.data_deadline);
+  // A part needs no reserve for a commit, but its refusal needs time for a query.
+  const Deadline busy_deadline =
+      write.stored_extents != nullptr ? write.commit_deadline - kRefusalQueryTimeout : Deadline();
+  auto extents = co_await data_path_.write_data(write.data, write.data_deadline, WriteMode::kQuorum,
+                                                busy_deadline);
+  record_outcome(storage_, extents, start_time, std::max(write.data_deadline, busy_deadline));
   storage_.window.set_target_latency(compute_storage_target_latency());
   if (extents) permit.record_success();
   co_return extents;
@@ -293,7 +310,7 @@ FileWriter::Target& FileWriter::get_partition(FileHandle handle) {
   return partitions_
       .try_emplace(partition_id, runtime_, options_,
                    fmt::format("metadata partition {}", partition_id),
-                   std::bind_front(&MetadataSession::probe_partition, &session_, partition_id),
+                   std::bind_front(&FileWriter::probe_partition, this, partition_id),
                    options_.write_timeout, /*max_backoff=*/0s)
       .first->second;
 }
@@ -310,8 +327,14 @@ void FileWriter::record_outcome(Target& target, const Result<T>& result, TimePoi
   }
 }
 
+Task<Result<void>> FileWriter::probe_partition(PartitionId partition_id, Deadline deadline) {
+  outage_detector_.monitor_until(deadline);
+  return session_.probe_partition(partition_id, deadline);
+}
+
 // Stores one byte that is never committed, and that reclamation removes.
 Task<Result<void>> FileWriter::probe_storage(Deadline deadline) {
+  outage_detector_.monitor_until(deadline);
   QFS_CO_RETURN_IF_ERROR(co_await data_path_.write_data(Buffer::copy_from("p"), deadline));
   co_return Result<void>{};
 }

@@ -8,6 +8,7 @@
 #include "client/gone_file_table.h"
 #include "client/lock_manager.h"
 #include "client/metadata_session.h"
+#include "client/outage_detector.h"
 #include "client/reachability_monitor.h"
 #include "client/volumes/quota_refusal_cache.h"
 #include "client/write_window.h"
@@ -18,7 +19,8 @@ namespace quorumfs {
 class FileWriter {
  public:
   FileWriter(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             LockManager& lock_manager, const ClientOptions& options);
+             LockManager& lock_manager, OutageDetector& outage_detector,
+             const ClientOptions& options);
 
   Task<Result<WriteResult>> write_file(FileHandle handle, uint64_t offset, Buffer data,
                                        WriteOptions write_options);
@@ -47,18 +49,18 @@ class FileWriter {
     ReachabilityMonitor reachability;
     WriteWindow window;
     // For the writes that a partition's circuit breaker refuses.
-    bool was_last_query_answered = false;
+    bool was_last_query_fast = false;
     TaskScope background_query;
   };
 
   void start_timeout(Write& write) const;
   Task<Result<WriteResult>> execute_in_parts(const Write& write, size_t part_length);
   Result<void> validate_write(const Write& write) const;
-  Task<Result<WriteResult>> execute_write(const Write& write);
-  Task<void> query_unreachable_partition(FileHandle handle);
+  Task<Result<WriteResult>> execute_write(Write& write);
+  Task<void> query_unreachable_partition(FileHandle handle, Deadline deadline);
   // Errors: kUnavailable, kFileGone.
-  Task<Result<void>> admit_to_unreachable_partition(FileHandle handle);
-  Task<Result<WriteResult>> store_and_commit(const Write& write);
+  Task<Result<void>> admit_to_unreachable_partition(const Write& write);
+  Task<Result<WriteResult>> store_and_commit(Write& write);
   Task<Result<std::vector<proto::Extent>>> store_data(const Write& write);
   Task<Result<WriteResult>> commit_extents(const Write& write, std::vector<proto::Extent> extents);
   Duration compute_storage_target_latency() const;
@@ -66,12 +68,14 @@ class FileWriter {
   template <typename T>
   void record_outcome(Target& target, const Result<T>& result, TimePoint start_time,
                       Deadline deadline);
+  Task<Result<void>> probe_partition(PartitionId partition_id, Deadline deadline);
   Task<Result<void>> probe_storage(Deadline deadline);
 
   Runtime& runtime_;
   MetadataSession& session_;
   DataPath& data_path_;
   LockManager& lock_manager_;
+  OutageDetector& outage_detector_;
   GoneFileTable gone_files_{session_};
   QuotaRefusalCache quota_refusals_;
   const ClientOptions& options_;

@@ -20,7 +20,7 @@ ReachabilityMonitor::ReachabilityMonitor(Runtime& runtime, std::string target_na
       scope_(runtime) {}
 
 Task<Result<void>> ReachabilityMonitor::admit_write() {
-  if (cause_ && !breaker_.is_open(runtime_.get_time())) {
+  if (cause_ && !has_recent_refusal()) {
     co_await became_reachable_.wait(runtime_.get_time() + kProbeWaitTimeout);
   }
   if (!cause_) co_return Result<void>{};

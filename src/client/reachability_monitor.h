@@ -22,6 +22,7 @@ class ReachabilityMonitor {
                       Duration probe_timeout);
 
   bool is_unreachable() const { return cause_.has_value(); }
+  bool has_recent_refusal() const { return breaker_.is_open(runtime_.get_time()); }
   // The first write after a quiet period waits briefly for the probe, so that
   // it succeeds if the target has just returned. Errors: kUnavailable.
   Task<Result<void>> admit_write();

@@ -112,6 +112,17 @@ class RpcClient::Channel {
     if (runtime_.get_time() >= reconnect_time_) record_use(runtime_.get_time());
   }
 
+  void restart_if_silent(TimePoint silence_time) {
+    reconnect_time_ = {};
+    if (!has_connection()) return;
+    if (!is_connected()) {
+      scope_.cancel_all();
+      scope_.spawn(connect());
+    } else if (age_report_time_ < std::min(silence_time, last_use_time_)) {
+      connection_->close({ErrorCode::kNoResponse, "no response during a network outage"});
+    }
+  }
+
   TimePoint get_last_use_time() const { return last_use_time_; }
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
 
@@ -331,6 +342,31 @@ Duration RpcClient::get_connection_age_at(const Peer& peer, Lane lane, TimePoint
 TimePoint RpcClient::get_last_response_time(const Peer& peer, Lane lane) const {
   const Channel* channel = find_channel(peer, lane);
   return channel != nullptr ? channel->get_last_response_time() : TimePoint();
+}
+
+TimePoint RpcClient::get_last_response_time() const {
+  TimePoint response_time;
+  for (const State::Channels& channels : state_->lanes) {
+    for (const auto& [key, channel] : channels)
+      response_time = std::max(response_time, channel->get_last_response_time());
+  }
+  return response_time;
+}
+
+// No method has the id 0, so the peer responds with an error at once.
+Task<bool> RpcClient::send_ping(Peer peer, Deadline deadline) {
+  const FrameHeader header{.node_id = peer.node_id};
+  const Envelope<std::string> body;
+  DatagramChannel channel(runtime_, state_->network, std::move(peer));
+  DatagramChannel::Call call;
+  co_await channel.try_exchange(call, header, body, deadline);
+  co_return call.result.has_value();
+}
+
+void RpcClient::restart_silent_connections(TimePoint silence_time) {
+  for (const State::Channels& channels : state_->lanes) {
+    for (const auto& [key, channel] : channels) channel->restart_if_silent(silence_time);
+  }
 }
 
 bool RpcClient::can_send_datagram(const Peer& peer, Lane lane, size_t body_length) const {

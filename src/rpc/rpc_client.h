@@ -70,6 +70,13 @@ class RpcClient {
   bool is_connected(const Peer& peer, Lane lane) const;
   // A completed handshake counts as a response, and a datagram does not.
   TimePoint get_last_response_time(const Peer& peer, Lane lane) const;
+  // The same over all connections.
+  TimePoint get_last_response_time() const;
+  // Returns whether `peer` has answered a datagram by `deadline`. That needs no connection or disk.
+  Task<bool> send_ping(Peer peer, Deadline deadline);
+  // Restarts the connection attempts. Closes the connections that were used after their last
+  // response, if that preceded `silence_time`; their calls fail with kNoResponse.
+  void restart_silent_connections(TimePoint silence_time);
   // Returns a lower bound of the age that the open connection has at the future `time`, by the
   // clock of its server. Unlike a timeout, such a deadline does not move if its request is delayed.
   Duration get_connection_age_at(const Peer& peer, Lane lane, TimePoint time) const;

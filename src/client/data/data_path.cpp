@@ -22,7 +22,8 @@ struct DataPath::Components {
     return {Lane::kSmallData, context.options.use_write_quorum ? kWriteQuorum : kShardCount};
   }
 
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, WriteMode mode,
+                                           Deadline busy_deadline);
 
   DataPathContext context;
   const uint64_t placement_seed = context.runtime.get_random();
@@ -45,11 +46,12 @@ struct DataPath::Components {
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
-                                                               WriteMode mode) {
+                                                               WriteMode mode,
+                                                               Deadline busy_deadline) {
   const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
-  if (context.runtime.get_time() >= deadline) {
+  if (context.runtime.get_time() >= std::max(deadline, busy_deadline)) {
     co_return make_error(ErrorCode::kOverloaded,
                          "the deadline passed before a stripe of {} bytes could be sent",
                          data.size());
@@ -60,7 +62,7 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
   }
   StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
   co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
-      .write_stripe(data, deadline);
+      .write_stripe(data, deadline, busy_deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -73,7 +75,8 @@ DataPath::~DataPath() = default;
 void DataPath::prepare_for_writes() { components_->small_writer.get_pool().prepare_for_writes(); }
 
 Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadline deadline,
-                                                              WriteMode mode) {
+                                                              WriteMode mode,
+                                                              Deadline busy_deadline) {
   Runtime& runtime = components_->context.runtime;
   if (data.size() > kMaxWriteLength) {
     co_return make_error(ErrorCode::kTooLarge, "a write of {} bytes exceeds the limit of {}",
@@ -88,7 +91,8 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   const size_t stripe_count = (data.size() + kMaxStripeLength - 1) / kMaxStripeLength;
   std::vector<proto::Extent> extents(stripe_count);
   if (stripe_count == 1) {
-    QFS_CO_ASSIGN_OR_RETURN(extents[0], co_await components_->write_stripe(data, deadline, mode));
+    QFS_CO_ASSIGN_OR_RETURN(
+        extents[0], co_await components_->write_stripe(data, deadline, mode, busy_deadline));
     co_return extents;
   }
 
@@ -96,8 +100,8 @@ Task<Result<std::vector<proto::Extent>>> DataPath::write_data(Buffer data, Deadl
   const auto write_nth_stripe = [&](size_t index) -> Task<void> {
     const size_t offset = index * kMaxStripeLength;
     const size_t length = std::min<size_t>(kMaxStripeLength, data.size() - offset);
-    Result<proto::Extent> extent =
-        co_await components_->write_stripe(data.get_slice(offset, length), deadline, mode);
+    Result<proto::Extent> extent = co_await components_->write_stripe(
+        data.get_slice(offset, length), deadline, mode, busy_deadline);
     if (extent) {
       extents[index] = std::move(*extent);
       extents[index].set_file_offset(offset);
@@ -145,6 +149,8 @@ Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {
   co_await components_->context.segment_directory.wait_for_mismatch_reports(deadline);
   co_return is_delivered;
 }
+
+void DataPath::expedite_probes() { components_->health.expedite_probes(); }
 
 PauseDetector& DataPath::get_pause_detector() { return components_->health.get_pause_detector(); }
 

@@ -38,9 +38,11 @@ class DataPath {
   // Makes `data` (at most kMaxWriteLength bytes) durable. Returns one
   // extent per stripe, in order, whose file_offset is its offset in `data`. Nothing refers to the
   // bytes until the caller commits the extents, so every error is definite.
+  // Nodes that are only busy at `deadline` have until `busy_deadline`, if that is later.
   // Errors: kUnavailable, kOverloaded, kNoSpace, kTooLarge.
   Task<Result<std::vector<proto::Extent>>> write_data(Buffer data, Deadline deadline,
-                                                      WriteMode mode = WriteMode::kQuorum);
+                                                      WriteMode mode = WriteMode::kQuorum,
+                                                      Deadline busy_deadline = {});
 
   // Returns the mean latency of the fastest shard of recent stripes.
   Duration get_first_shard_latency() const;
@@ -64,6 +66,8 @@ class DataPath {
 
   // Returns the nodes that this client considers slow or unreachable, in id order.
   std::vector<NodeId> get_slow_nodes() const;
+  // Probes the unreachable nodes now.
+  void expedite_probes();
   PauseDetector& get_pause_detector();
 
  private:

@@ -109,7 +109,8 @@ StripeWriter::StripeWriter(DataPathContext& context, NodeHealthTable& health, La
       hedge_budget_(kHedgesPerSecond, kHedgeBurstCount),
       pool_(context, health, layouts, write_class, placement_seed) {}
 
-Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline) {
+Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline deadline,
+                                                       Deadline busy_deadline) {
   Runtime& runtime = context_.runtime;
   const WriteClass& write_class = pool_.get_write_class();
   WaitQueue progress;
@@ -118,6 +119,14 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     for (const StripeCopy& copy : copies) sender_.release_transfer(*copy.transfer, progress);
   };
   bool is_hedged = false;
+  const auto try_extend_deadline = [&](const Error& error) {
+    if (error.code != ErrorCode::kOverloaded || runtime.get_time() >= busy_deadline ||
+        deadline >= busy_deadline) {
+      return false;
+    }
+    deadline = busy_deadline;
+    return true;
+  };
 
   while (true) {
     const auto winner = std::ranges::find_if(copies, &StripeCopy::has_succeeded);
@@ -145,7 +154,10 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
     if (!copies.empty() && (now >= deadline || (!has_pending_transfer && !may_start_transfer))) {
       for (const StripeCopy& copy : copies) record_timeout(*copy.transfer);
       const auto pending_copy = std::ranges::find_if_not(copies, &StripeCopy::has_failed);
-      co_return describe_failure(*(has_pending_transfer ? *pending_copy : copies.back()).transfer);
+      const Failure failure =
+          describe_failure(*(has_pending_transfer ? *pending_copy : copies.back()).transfer);
+      if (has_pending_transfer && try_extend_deadline(failure.value())) continue;
+      co_return failure;
     }
 
     std::shared_ptr<OpenSegment> segment;
@@ -162,7 +174,9 @@ Task<Result<proto::Extent>> StripeWriter::write_stripe(Buffer data, Deadline dea
       }
       segment = pool_.find_segment();
       if (segment == nullptr) {
-        QFS_CO_ASSIGN_OR_RETURN(segment, co_await pool_.wait_for_segment(deadline));
+        Result<std::shared_ptr<OpenSegment>> opened = co_await pool_.wait_for_segment(deadline);
+        if (!opened && try_extend_deadline(opened.error())) continue;
+        QFS_CO_ASSIGN_OR_RETURN(segment, std::move(opened));
       }
     } else if (may_start_transfer && should_hedge(*copies.back().transfer)) {
       wait_deadline = std::min(deadline, now + kHedgeRecheckInterval);

@@ -13,8 +13,9 @@ class StripeWriter {
                ShardSender& sender, WriteClass write_class, uint64_t placement_seed);
 
   // `data` holds 1 to kMaxStripeLength bytes. Returns an extent for all of it, at file_offset 0.
+  // `busy_deadline` replaces an earlier `deadline` if the nodes are only busy at that time.
   // Errors: kUnavailable, kOverloaded, kNoSpace.
-  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline);
+  Task<Result<proto::Extent>> write_stripe(Buffer data, Deadline deadline, Deadline busy_deadline);
 
   SegmentPool& get_pool() { return pool_; }
 

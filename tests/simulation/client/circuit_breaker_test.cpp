@@ -50,10 +50,33 @@ TEST_F(CircuitBreakerTest, DoesNotHideADeletionThatEndsAnOutageOfSlowVoters) {
   for (const int index : slow_indexes) cluster.get_host(index).set_paused(false);
   set_commit_latency(0s);
   ASSERT_TRUE(is_ok(run(*second, second->remove_file(kRootInodeId, "file"))));
-  const Result<WriteResult> result = append_text(*first, "c");
-  ASSERT_FALSE(result);
-  check_intermittent_issue(has_error(result, ErrorCode::kFileGone), "a refusal hides the deletion",
-                           format_error(result.error()));
+  EXPECT_TRUE(is_error(append_text(*first, "c"), ErrorCode::kFileGone));
+}
+
+TEST_F(CircuitBreakerTest, RefusalsWithoutAPauseDoNotHideADeletion) {
+  for (const int index : slow_indexes) {
+    cluster.get_host(index).set_paused(true);
+    cluster.get_host(index).set_network_delay(300ms);
+  }
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(append_text(*first, "b"));
+  for (const int index : slow_indexes) cluster.get_host(index).set_paused(false);
+  set_commit_latency(0s);
+  TaskScope deletion(second->get_runtime());
+  const auto remove_file = [&]() -> Task<void> {
+    EXPECT_TRUE(is_ok(co_await second->remove_file(kRootInodeId, "file")));
+  };
+  deletion.spawn(remove_file());
+  int hiding_count = 0;
+  for (int i = 0; i < 1000; ++i) {
+    const bool is_deleted = deletion.get_task_count() == 0;
+    const Result<WriteResult> result = append_text(*first, "c");
+    if (has_error(result, ErrorCode::kFileGone)) break;
+    ASSERT_TRUE(!is_deleted || has_error(result, ErrorCode::kUnavailable));
+    hiding_count += is_deleted;
+    simulator.run_for(10ms);
+  }
+  EXPECT_LT(hiding_count, 200);
+  check_intermittent_issue(hiding_count == 0, "refusals hide the deletion", hiding_count);
 }
 
 TEST_F(CircuitBreakerTest, AbortsOfARunningCommitAddNoLogEntries) {
@@ -111,8 +134,7 @@ TEST_F(OutageRecoveryTest, WriteJustAfterANetworkOutageSucceeds) {
     simulator.run_for(1500ms);
   }
   EXPECT_TRUE(is_ok(append_text(*first, "d")));
-  check_intermittent_issue(refusal_count == 0, "writes are refused just after an outage",
-                           refusal_count);
+  EXPECT_EQ(refusal_count, 0);
 }
 
 }  // namespace

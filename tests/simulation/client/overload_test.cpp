@@ -206,6 +206,24 @@ TEST_F(ClientOverloadTest, SmallWriteSucceedsAfterAWriteThatIsTooLargeForTheLink
                     is_ok(result).message());
 }
 
+// Each part takes about 1.3 s, which exceeds the time that a single write has for its shards.
+TEST_F(ClientOverloadTest, PartsOfAWriteNeedNoCommitReserve) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 9e6 / 8});
+  const Buffer data = Buffer::copy_from(std::string(2 << 20, 'b'));
+  EXPECT_TRUE(is_ok(run(*first, first->write_file(file, 0, data, {.part_length = 1 << 20}))));
+}
+
+TEST_F(ClientOverloadTest, WriteInPartsIsRefusedInTimeDuringAnOutage) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  const Buffer data = Buffer::copy_from(std::string(2 << 20, 'b'));
+  ASSERT_TRUE(is_ok(run(*first, first->write_file(file, 0, data, {.part_length = 1 << 20}))));
+  set_three_storage_nodes_paused(true);
+  EXPECT_TRUE(is_error(run(*first, first->write_file(file, 0, data, {.part_length = 1 << 20})),
+                       ErrorCode::kUnavailable));
+  EXPECT_LT(elapsed, 2s);
+}
+
 TEST_F(ClientOverloadTest, OnlyAMutationNearItsDeadlineIsRepeatedWithPriority) {
   const auto count_repetitions = [&](const auto& run_mutation) {
     constexpr char kCounter[] = "rpc_requests_total{method=\"repeat_mutation\"}";
