@@ -13,6 +13,17 @@ That alone failed the test: two files kept the link busy, and the commits of the
 
 **Cost.** A writer waits for the first commit of a file after 2 MiB.
 
-**What remains.** The real cluster stored those frames in 5 of 5 runs, but at about a third of the link's rate. So a slightly slower link, or more files, can still fail a flush.
+**What remained.** The real cluster stored those frames in 5 of 5 runs, but at about a third of the link's rate. So a slightly slower link, or more files, can still fail a flush.
 
-**Tests.** `ConcurrentFramesAreStoredOnASlowLink`, and `test_frames_are_stored_at_30_megabits_per_second` in `tests/cluster/test_limited_bandwidth.py`.
+## Second fix
+
+The refused commits still ran together, so their shards filled the link and all missed their deadlines. And no limit per file can help once there are enough files.
+
+- While a large commit is being repeated, the mount's large commits run one at a time, in parts of 256 KiB.
+- The time of those attempts that are not refused does not count towards the 10 s. So the option that was rejected above is now taken, but only after a refusal: waiting is better than dropping data that the link is delivering.
+
+**Cost.** On a slow link, `fsync` and `close` can exceed 12 s. After a refusal in an overload, a mount's large buffered commits are serial until the refused ones have ended.
+
+**Limit.** By calculation, a link below about 3 Mbit/s still fails a flush, as an outage does.
+
+**Tests.** `SlowLinkTest`, from 24 files at 30 Mbit/s to 6 files at 5 Mbit/s, and `test_frames_are_stored_at_30_megabits_per_second`.

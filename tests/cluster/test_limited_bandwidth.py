@@ -1,6 +1,5 @@
 """Reads and writes over links with limited bandwidth."""
 
-import errno
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from conftest import run_cluster
-from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from link_support import enter_network_namespace, limit_bandwidth, run_mount
 
@@ -29,7 +27,6 @@ def read_sequentially(path, duration_seconds):
     return byte_count, None
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="read-ahead floods a slow link")
 def test_sequential_reads_succeed_at_100_megabits_per_second():
     with enter_network_namespace(), run_cluster(node_count=14, mount_count=0) as cluster:
         file_system = quorumfs.FileSystem(cluster.config_path)
@@ -43,9 +40,8 @@ def test_sequential_reads_succeed_at_100_megabits_per_second():
             with ThreadPoolExecutor(len(names)) as executor:
                 results = list(executor.map(lambda name: read_sequentially(mount / name, 30),
                                             names))
-    assert all(error.errno == errno.EIO for _, error in results if error)
-    assert any(byte_count > 0 for byte_count, _ in results)
-    check_known_issue(not any(error for _, error in results), f"results={results}")
+    print(f"results={results}")
+    assert all(byte_count > 0 and not error for byte_count, error in results)
 
 
 def write_frame(path, byte_count):
@@ -60,8 +56,7 @@ def write_frame(path, byte_count):
     return None
 
 
-@pytest.mark.parametrize("is_write_once", [
-    False, pytest.param(True, marks=pytest.mark.xfail(raises=KnownIssue, strict=False))])
+@pytest.mark.parametrize("is_write_once", [False, True])
 def test_frames_are_stored_at_30_megabits_per_second(is_write_once):
     with enter_network_namespace(), run_cluster(node_count=14, mount_count=0) as cluster:
         file_system = quorumfs.FileSystem(cluster.config_path)
@@ -75,4 +70,5 @@ def test_frames_are_stored_at_30_megabits_per_second(is_write_once):
                                            names))
         sizes = [file_system.stat(f"/{name}").size for name in names]
     print(f"errors={errors} sizes={sizes}")
-    check_known_issue(not any(errors), f"errors={errors} sizes={sizes}")
+    assert not any(errors)
+    assert sizes == [8 * MEBIBYTE] * len(names)

@@ -1,44 +1,53 @@
 #pragma once
 
-#include <set>
-
+#include "client/file_types.h"
+#include "client/transient_error.h"
 #include "io/runtime/sync.h"
 
 namespace quorumfs {
 
-// The buffered commits of a mount that an overload has refused, and that are being repeated. Later
-// large commits wait for them. Otherwise a few files could keep a slow link busy until the others
-// have failed.
+// The large buffered commits of a mount that have been refused, and that are being repeated. Their
+// attempts and those of later commits run one at a time, in arrival order. On a slow link,
+// concurrent attempts would all miss their deadlines.
 class RefusedCommits {
  public:
   // Exists from a commit's first refusal until its end.
-  class Entry {
+  class Entry : public ListHook {
    public:
-    explicit Entry(RefusedCommits& commits) : commits_(commits), id_(commits.next_id_++) {
-      commits.ids_.insert(id_);
+    explicit Entry(RefusedCommits& commits) { commits.entries_.push_back(*this); }
+  };
+
+  // A position in the queue of attempts, until it is destroyed.
+  class Ticket : public ListHook {
+   public:
+    explicit Ticket(RefusedCommits& commits) : commits_(commits) {
+      commits.tickets_.push_back(*this);
     }
-    Entry(const Entry&) = delete;
-    ~Entry() {
-      commits_.ids_.erase(id_);
-      commits_.entry_removed_.notify_all();
+    Ticket(const Ticket&) = delete;
+    ~Ticket() {
+      unlink();
+      commits_.ticket_removed_.notify_all();
     }
+
+    bool is_first() const { return &commits_.tickets_.front() == this; }
+    Task<bool> wait_for_change() { co_return co_await commits_.ticket_removed_.wait(); }
 
    private:
     RefusedCommits& commits_;
-    const uint64_t id_;
   };
 
-  // Waits until the present entries have ended, or until `deadline`.
-  Task<void> wait_for_entries(Deadline deadline) {
-    const uint64_t end_id = next_id_;
-    const auto have_ended = [&] { return ids_.empty() || *ids_.begin() >= end_id; };
-    co_await entry_removed_.wait_until(have_ended, deadline);
+  bool is_empty() const { return entries_.empty(); }
+  void record_attempt(const Result<WriteResult>& result, Duration duration) {
+    if (result || !is_definite_refusal(result.error())) progress_duration_ += duration;
   }
+  // Returns the total duration of the attempts that were not refused.
+  Duration get_progress_duration() const { return progress_duration_; }
 
  private:
-  std::set<uint64_t> ids_;
-  uint64_t next_id_ = 0;
-  WaitQueue entry_removed_;
+  IntrusiveList<Entry> entries_;
+  IntrusiveList<Ticket> tickets_;
+  Duration progress_duration_{0};
+  WaitQueue ticket_removed_;
 };
 
 }  // namespace quorumfs

@@ -15,6 +15,8 @@ constexpr size_t kMaxRunCount = 9;
 constexpr size_t kMaxBytesOnSlowLink = 2 * WriteSizer::kMinPartLength;
 // A shorter run takes little of a link.
 constexpr size_t kMinLargeRunBytes = WriteSizer::kMinPartLength / 4;
+// After a refusal. Such a part meets its deadline at 2 Mbit/s.
+constexpr size_t kShortPartLength = 256 << 10;
 // Memory is reserved in steps of at least this, so that tiny writes need few permits.
 constexpr uint64_t kMinReservationBytes = 16 << 10;
 // See enable_commit_delay(), and journal/decisions/immutable-trees.md.
@@ -123,7 +125,7 @@ void WriteBuffer::start_pipelined_attempts() {
   }
 }
 
-Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
+Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate, size_t part_length) {
   run.is_sealed = true;
   const Deadline settlement_deadline =
       std::min(run.flush_deadline, options_.get_retry_deadline(client_.get_runtime().get_time()));
@@ -131,7 +133,43 @@ Task<Result<WriteResult>> WriteBuffer::write_run(Run& run, Event* commit_gate) {
       run.length, client_.write_file(handle_, run.offset, run.storage.get_slice(0, run.length),
                                      {.set_id_bits = run.set_id_bits,
                                       .commit_gate = commit_gate,
+                                      .part_length = part_length,
                                       .settlement_deadline = settlement_deadline}));
+}
+
+Task<Result<WriteResult>> WriteBuffer::write_run_in_order(Run& run) {
+  Runtime& runtime = client_.get_runtime();
+  RefusedCommits::Ticket ticket(*refused_commits_);
+  TimePoint start_time = runtime.get_time();
+  Duration progress_duration = refused_commits_->get_progress_duration();
+  const auto exclude_progress = [&] {
+    const Duration previous_duration =
+        std::exchange(progress_duration, refused_commits_->get_progress_duration());
+    extend_deadlines(
+        std::min(progress_duration - previous_duration, runtime.get_time() - start_time));
+  };
+  while (!ticket.is_first()) {
+    co_await ticket.wait_for_change();
+    exclude_progress();
+    if (runtime.get_time() >= run.get_deadline()) {
+      co_return make_error(ErrorCode::kOverloaded,
+                           "the earlier buffered writes of this mount were refused for {} s",
+                           kWriteRetryTimeout / 1s);
+    }
+  }
+  start_time = runtime.get_time();
+  const Result<WriteResult> result = co_await write_run(run, nullptr, kShortPartLength);
+  refused_commits_->record_attempt(result, runtime.get_time() - start_time);
+  exclude_progress();
+  co_return result;
+}
+
+void WriteBuffer::extend_deadlines(Duration duration) {
+  for (Run& run : runs_) {
+    for (Deadline* deadline : {&run.flush_deadline, &run.retry_deadline}) {
+      if (*deadline != kNoDeadline) *deadline += duration;
+    }
+  }
 }
 
 Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
@@ -141,20 +179,15 @@ Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
                          "the buffered writes were not committed within {} s of fsync or close",
                          kWriteRetryTimeout / 1s);
   }
-  const bool is_large = run.length >= kMinLargeRunBytes;
-  if (is_large && !run.is_sealed) {
-    // The refusals can concern another partition, so most of the time is left for the attempts.
-    const TimePoint now = runtime.get_time();
-    co_await refused_commits_->wait_for_entries(
-        now + std::min<Duration>(kWriteRetryTimeout, run.flush_deadline - now) / 3);
-  }
-  const Deadline retry_deadline = options_.get_retry_deadline(runtime.get_time());
+  run.retry_deadline = options_.get_retry_deadline(runtime.get_time());
   std::optional<RefusedCommits::Entry> refusal;
   const auto should_retry = [&](const Error& error) {
-    if (is_large && error.code == ErrorCode::kOverloaded && !refusal)
-      refusal.emplace(*refused_commits_);
-    return is_definite_refusal(error) &&
-           runtime.get_time() < std::min(retry_deadline, run.flush_deadline);
+    if (run.length >= kMinLargeRunBytes && !refusal) refusal.emplace(*refused_commits_);
+    return is_definite_refusal(error) && runtime.get_time() < run.get_deadline();
+  };
+  const auto start_attempt = [&] {
+    const bool is_ordered = run.length >= kMinLargeRunBytes && !refused_commits_->is_empty();
+    return is_ordered ? write_run_in_order(run) : write_run(run, nullptr);
   };
   if (run.is_sealed) {
     run.predecessor_committed.set();
@@ -162,8 +195,7 @@ Task<Result<WriteResult>> WriteBuffer::commit_run(Run& run) {
     const Result<WriteResult>& result = *run.pipelined_result;
     if (result || !should_retry(result.error())) co_return result;
   }
-  co_return co_await retry_operation(
-      runtime, [&] { return write_run(run, nullptr); }, should_retry);
+  co_return co_await retry_operation(runtime, start_attempt, should_retry);
 }
 
 Task<void> WriteBuffer::commit_runs() {

@@ -15,7 +15,8 @@ namespace quorumfs {
 // The unacknowledged writes of one file. They are committed in order, one
 // commit at a time; adjacent writes that arrive meanwhile share the next, and the stripes of later
 // commits are stored ahead. An unknown outcome is settled, and a refused commit is repeated, until
-// MountOptions::get_retry_deadline(). After that, the first failure drops the rest and is final.
+// MountOptions::get_retry_deadline(). The time in which the attempts of RefusedCommits make
+// progress does not count. After that, the first failure drops the rest and is final.
 class WriteBuffer {
  public:
   using ResultHandler = std::function<void(const Result<WriteResult>&)>;
@@ -57,6 +58,7 @@ class WriteBuffer {
           pipelined_attempt(runtime) {}
 
     uint64_t get_next_offset() const { return offset == kAppendOffset ? offset : offset + length; }
+    Deadline get_deadline() const { return std::min(flush_deadline, retry_deadline); }
     void append_data(Buffer data);
 
     const uint64_t offset;
@@ -68,6 +70,7 @@ class WriteBuffer {
     std::vector<Semaphore::Permit> permits;
     uint64_t reserved_bytes = 0;
     Deadline flush_deadline = kNoDeadline;
+    Deadline retry_deadline = kNoDeadline;
     // The data is final, because an attempt has started.
     bool is_sealed = false;
     Event predecessor_committed;
@@ -79,7 +82,9 @@ class WriteBuffer {
   void start_pipelined_attempts();
   size_t count_buffered_bytes() const;
   bool is_commit_due() const;
-  Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate);
+  Task<Result<WriteResult>> write_run(Run& run, Event* commit_gate, size_t part_length = SIZE_MAX);
+  Task<Result<WriteResult>> write_run_in_order(Run& run);
+  void extend_deadlines(Duration duration);
   Task<Result<WriteResult>> commit_run(Run& run);
   Task<void> commit_runs();
 

@@ -126,23 +126,38 @@ TEST_F(WriteBufferTest, RunsStayShortOnALinkThatIsTooSlowForAStripe) {
   EXPECT_TRUE(is_ok(flush_writes()));
 }
 
-TEST_F(WriteBufferTest, ConcurrentFramesAreStoredOnASlowLink) {
-  constexpr int kFrameCount = 4;
-  constexpr uint64_t kFrameBytes = 8 << 20;
-  simulator.get_host("first").get_outbound_link().set_limits({.bytes_per_second = 30e6 / 8});
+struct SlowLinkCase {
+  int megabits_per_second;
+  int frame_count;
+  uint64_t frame_bytes;
+};
+
+class SlowLinkTest : public WriteBufferTest, public testing::WithParamInterface<SlowLinkCase> {};
+
+INSTANTIATE_TEST_SUITE_P(Links, SlowLinkTest,
+                         testing::Values(SlowLinkCase{30, 4, 8 << 20},
+                                         SlowLinkCase{30, 24, 2 << 20},
+                                         SlowLinkCase{10, 4, 4 << 20},
+                                         SlowLinkCase{5, 6, 3 << 20}));
+
+TEST_P(SlowLinkTest, ConcurrentFramesAreStoredOnASlowLink) {
+  const int frame_count = GetParam().frame_count;
+  const uint64_t frame_bytes = GetParam().frame_bytes;
+  simulator.get_host("first").get_outbound_link().set_limits(
+      {.bytes_per_second = GetParam().megabits_per_second * 1e6 / 8});
   const auto refused_commits = std::make_shared<RefusedCommits>();
   const auto write_frame = [&](uint64_t offset) -> Task<Result<void>> {
     WriteBuffer frame(
         *first, options, memory, file, [](const Result<WriteResult>&) {}, refused_commits);
     const Buffer block = Buffer::copy_from(std::string(128 << 10, 'f'));
-    for (uint64_t position = 0; position < kFrameBytes; position += block.size()) {
+    for (uint64_t position = 0; position < frame_bytes; position += block.size()) {
       QFS_CO_RETURN_IF_ERROR(co_await frame.add_write(offset + position, block, SetIdBits::kKeep));
     }
     co_return co_await frame.flush_writes();
   };
   std::vector<Task<Result<void>>> writes;
-  writes.reserve(kFrameCount);
-  for (int i = 0; i < kFrameCount; ++i) writes.push_back(write_frame(i * kFrameBytes));
+  writes.reserve(frame_count);
+  for (int i = 0; i < frame_count; ++i) writes.push_back(write_frame(i * frame_bytes));
   for (const Result<void>& result : run(*first, run_all(std::move(writes))))
     EXPECT_TRUE(is_ok(result));
 }
