@@ -29,6 +29,12 @@ class HeartbeatSender {
  private:
   Task<void> send_heartbeats();
   Task<void> send_heartbeat(proto::HeartbeatRequest request, Deadline deadline);
+  // Finds out whether this node reaches the controller but few other nodes.
+  Task<void> monitor_isolation();
+  // Returns the same nodes each time, so that a lucky sample does not restart the dead timeout.
+  std::vector<NodeId> select_probed_nodes() const;
+  // Returns false if most of those that are still up afterwards have not answered.
+  Task<bool> probe_nodes(std::vector<NodeId> node_ids);
 
   Runtime& runtime_;
   ClusterView& view_;
@@ -36,11 +42,14 @@ class HeartbeatSender {
   const ReportFunction create_report_;
   const std::function<void()> stop_roles_;
   const Duration down_timeout_;
+  const Duration probe_interval_;
   GroupClient group_client_;
   std::string refusal_;
   std::string clone_process_;
   TimePoint confirmation_expiry_;
   Duration last_duration_{0};
+  // Heartbeats then report the node as down, so that its fragments and replicas are rebuilt.
+  bool is_isolated_ = false;
   TaskScope scope_;
 };
 

@@ -2,10 +2,7 @@
 
 import time
 
-import pytest
-
 from administration import find_node, get_node_address, write_file
-from known_issue import KnownIssue, check_known_issue
 from link_support import enter_network_namespace, run_nft, start_node
 from local_cluster import wait_until
 
@@ -29,7 +26,6 @@ def isolate_node(cluster, index, reachable_indexes):
     """)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="relayed heartbeats keep the node up")
 def test_fragments_of_an_unreachable_node_are_rebuilt(start_cluster, tmp_path):
     with enter_network_namespace():
         cluster = start_cluster(node_count=NODE_COUNT, mount_count=0, settings=SETTINGS)
@@ -57,4 +53,4 @@ def test_fragments_of_an_unreachable_node_are_rebuilt(start_cluster, tmp_path):
         time.sleep(3)
         unreadable_paths = [path for path in paths if cluster.run_command(
             "get", path, tmp_path / "copy", check=False).returncode != 0]
-        check_known_issue(not unreadable_paths, f"state={state}, unreadable: {unreadable_paths}")
+        assert not unreadable_paths, f"state={state}"
