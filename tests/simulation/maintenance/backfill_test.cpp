@@ -177,6 +177,25 @@ TEST_F(BackfillTest, WithoutRelocationTheDebtStaysAndIsReported) {
   EXPECT_EQ(status.admission().delay_ms(), 0);
 }
 
+TEST_F(BackfillTest, NewLeaderWhoseClockIsAheadRestrictsNoWriter) {
+  start_cluster(14);
+  append_to_file("file", 5000);
+  const PartitionId owner = get_segment_owner(get_inspection("file").extents.at(0).segment_id());
+  const int node_index = get_shard_nodes("file")[0];
+  crash_nodes({node_index});
+  append_to_file("file", 4 << 20);
+  simulator_.run_for(40s);
+  start_nodes({node_index});
+  // The node answers probes, and needs about a minute for its shards.
+  cluster_->get_host(node_index).get_inbound_link().set_limits({.bytes_per_second = 100e3});
+  for (int i = 0; i < kMetadataNodeCount; ++i) cluster_->get_host(i).shift_wall_clock(10min);
+  const std::vector<int> leader = {get_leader_index(owner)};
+  crash_nodes(leader);
+  start_nodes(leader);
+  ASSERT_TRUE(wait_until([&] { return get_status().oldest_debt_age_ms() > 10min / 1ms; }, 30s));
+  EXPECT_FALSE(wait_until([&] { return get_status().admission().delay_ms() > 0; }, 2min));
+}
+
 TEST_F(BackfillTest, DebtThatStaysPayableRestrictsWritersUntilItIsPaid) {
   options_.node.maintenance.admission_debt_age = 6s;
   start_cluster(14);

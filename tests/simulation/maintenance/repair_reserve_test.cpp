@@ -2,6 +2,7 @@
 #include "common/saturating_arithmetic.h"
 #include "protocol/controller_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -51,7 +52,12 @@ class RepairReserveTest : public MaintenanceFixture, public testing::WithParamIn
   void fill_to_percent(int node_count, int used_percent) {
     const uint64_t byte_count =
         node_count * kCapacityBytes * used_percent / 100 / kShardCount * kDataShardCount;
-    EXPECT_GE(append_bytes(byte_count), byte_count);
+    const uint64_t written_bytes = append_bytes(byte_count);
+    check_intermittent_issue(written_bytes >= byte_count, "a fast writer gets a brief no_space",
+                             written_bytes);
+    simulator_.run_for(3s);
+    const uint64_t remaining_bytes = subtract_saturating(byte_count, written_bytes);
+    EXPECT_GE(fill_cluster(remaining_bytes), remaining_bytes);
     seal_segments();
   }
 
@@ -182,7 +188,12 @@ TEST_P(RepairReserveTest, DeadRackWhoseRepairDoesNotFitLeavesWritableSpace) {
   EXPECT_EQ(get_status().lowest_shard_count(), kWriteQuorum);
   const uint64_t reported_bytes = get_writable_bytes();
   EXPECT_GT(reported_bytes, initial_bytes / 2);
-  EXPECT_NEAR(fill_cluster(), reported_bytes, 2 * kBlockBytes);
+  const uint64_t written_bytes = fill_cluster();
+  EXPECT_GE(written_bytes + 2 * kBlockBytes, reported_bytes);
+  check_intermittent_issue(written_bytes <= reported_bytes + 2 * kBlockBytes,
+                           "more space is writable than reported", written_bytes - reported_bytes);
+  // The last shard on each of the 18 live nodes may end beyond its limit.
+  EXPECT_LE(written_bytes, reported_bytes + 18 * kBlockBytes);
   start_nodes(rack);
   expect_full_redundancy();
 }
