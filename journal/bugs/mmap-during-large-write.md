@@ -30,6 +30,6 @@ That would turn a rare hang into refused writes whenever disks are slow, so the 
 A deterministic hang is worse than a clear refusal, so opens now omit `FOPEN_PARALLEL_DIRECT_WRITES`. Only Ganesha's keep it, because that server maps no file. The detection stays for the descriptors that a takeover inherits.
 Keeping the flag for `O_WRONLY` is no fix: the process can map the file through another descriptor, and the wait belongs to the inode.
 
-**Cost.** Synchronous overwrites of one file on one mount run one at a time, as measured above, and are [refused like appends](queued-appends.md) if they would miss their deadline. AIO and io_uring overwrites stay concurrent.
+**Cost.** Synchronous overwrites of one file on one mount run one at a time, as measured above, and are [refused like appends](queued-appends.md) if they would miss their deadline. AIO and io_uring overwrites stay concurrent [only with `FUSE_ASYNC_DIO`](io-uring-file-offset.md).
 
 **Tests.** `test_first_mapping_returns_beside_an_overwrite_from_an_absent_page` and `test_mmap_interrupts_no_overwrite_of_its_process`.

@@ -10,6 +10,7 @@
 
 **Fix.** From 6.18 to 7.3, a mount by root with `-o writeback` is a `fuseblk` on an empty loop device, which the kernel frees with the mount.
 The last reference to such a mount waits for a DESTROY request, so another thread now closes the mount's own references. Otherwise its loop would wait for itself.
+A killed mount process can have that reference too, and then waits before its watchdog gets the signal of its death. So the close of a pipe signals the watchdog as well.
 
 **Cost.** Its type is `fuseblk.quorumfs`, and its source the loop device, so rules for `findmnt` and `updatedb` need both types. `sync` and the last `umount` wait while its process is stopped.
 

@@ -5,12 +5,12 @@
 #include <sys/sysmacros.h>
 #include <sys/wait.h>
 
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <tuple>
 
 #include "common/log.h"
-#include "io/process/descriptor.h"
 
 namespace quorumfs {
 namespace {
@@ -44,6 +44,13 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number, int device_descripto
     log_missing_watchdog("open the connection's file in fusectl");
     return;
   }
+  std::array<int, 2> pipe_ends{};
+  if (pipe2(pipe_ends.data(), O_CLOEXEC) != 0) {
+    log_missing_watchdog("create a pipe");
+    return;
+  }
+  const Descriptor pipe_reader(pipe_ends[0]);
+  pipe_writer_.emplace(pipe_ends[1]);
   sigset_t all_signals, old_signals, abort_signals;
   sigfillset(&all_signals);
   sigemptyset(&abort_signals);
@@ -54,7 +61,11 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number, int device_descripto
   if (process_id_ == 0) {
     dup2(abort_file.get_number(), STDIN_FILENO);
     dup2(device_descriptor, STDOUT_FILENO);
-    close_range(STDOUT_FILENO + 1, ~0U, 0);
+    dup2(pipe_reader.get_number(), STDERR_FILENO);
+    fcntl(STDERR_FILENO, F_SETOWN, getpid());
+    fcntl(STDERR_FILENO, F_SETSIG, kAbortSignal);
+    fcntl(STDERR_FILENO, F_SETFL, O_ASYNC);
+    close_range(STDERR_FILENO + 1, ~0U, 0);
     // The working directory would keep its file system busy, which can be this mount.
     std::ignore = chdir("/");
     prctl(PR_SET_PDEATHSIG, kAbortSignal);

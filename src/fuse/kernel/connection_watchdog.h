@@ -2,7 +2,10 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "fuse/kernel/pause_guard.h"
+#include "io/process/descriptor.h"
 
 namespace quorumfs {
 
@@ -23,6 +26,9 @@ class ConnectionWatchdog {
 
  private:
   pid_t process_id_ = -1;
+  // Its close signals the watchdog too. An exiting process that has the last reference to a fuseblk
+  // mount waits for a reply after closing its files, and before the signal of its death.
+  std::optional<Descriptor> pipe_writer_;
 };
 
 }  // namespace quorumfs

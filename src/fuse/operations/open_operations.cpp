@@ -390,12 +390,16 @@ KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t 
                                      uint64_t) {
   if (block_size != 0) co_return make_error(ErrorCode::kNotSupported, "FIBMAP is not supported");
   std::vector<std::shared_ptr<WriteBuffer>> buffers;
+  std::set<std::shared_ptr<MountNode>> nodes;
   std::vector<Task<Result<void>>> flushes;
   for (const auto& [open_handle, open_file] : request.get_context().open_files) {
+    if (open_file.is_writable) nodes.insert(open_file.node);
     if (!open_file.write_buffer) continue;
     flushes.push_back(buffers.emplace_back(open_file.write_buffer)->flush_writes());
   }
   const std::vector<Result<void>> results = co_await run_all(std::move(flushes));
+  for (const std::shared_ptr<MountNode>& node : nodes)
+    co_await node->mapping.accesses.wait_for_answered_writes();
   co_await request.get_context().syncfs_errors.wait_for_reports();
   for (const Result<void>& result : results) QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();

@@ -5,14 +5,16 @@ import ctypes
 import errno
 import mmap
 import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import add_mount, expect_errno, is_process_running, open_descriptor
+from mount_support import add_mount, expect_errno, open_descriptor
 from test_system_calls import APPEND_FLAGS
 
 requires_syncfs_request = pytest.mark.skipif(
@@ -24,6 +26,14 @@ requires_syncfs_request = pytest.mark.skipif(
 def call_syncfs(descriptor):
     """Return 0 or the errno."""
     return ctypes.CDLL(None, use_errno=True).syncfs(descriptor) and ctypes.get_errno()
+
+
+def has_running_thread(pid):
+    try:
+        return any("\nState:\tZ" not in path.read_text()
+                   for path in Path(f"/proc/{pid}/task").glob("*/status"))
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def call_syncfs_after_a_dropped_write(mount_point, directory):
@@ -91,8 +101,13 @@ def test_syncfs_reports_a_loss_once_per_descriptor(start_cluster, is_mapped):
 
 
 @requires_syncfs_request
-def test_buffering_mount_exits_when_it_closes_its_own_last_reference(shared_cluster):
+@pytest.mark.parametrize("is_killed", [False, True], ids=["running", "killed"])
+def test_buffering_mount_exits_when_it_closes_its_own_last_reference(shared_cluster, is_killed):
     with add_mount(shared_cluster, "-o", "writeback") as (mount_point, pid):
+        # The mount keeps a reference for 100 ms after the last close.
         with open_descriptor(mount_point / "last_reference", APPEND_FLAGS):
             subprocess.run(["umount", "--lazy", mount_point], check=True, timeout=60)
-        wait_until(lambda: not is_process_running(pid), description="the mount to exit")
+        if is_killed:
+            mount_point.with_suffix(".pid").unlink()
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not has_running_thread(pid), 30, "the mount to exit")
