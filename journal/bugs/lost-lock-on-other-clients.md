@@ -9,7 +9,8 @@ By reading, the commonest case was a third: the mount crashes, is started again,
 
 **Fix.** A mount keeps an empty file per exclusive lock below `/run`, in a directory of the cluster and the process session. Before a change, every mount, library and file command looks for that directory.
 It applies the mount's own rule of ancestry, and renews the locks at their partition with the other client's id. A mount that has ended holds no lock on its directory, so its locks count as lost while their files are open.
-A process that has locked the same file again, through any mount, is the holder once more.
+A process that has locked one of those files again, through another mount, acts as the next holder, and none of the first mount's locks fence it elsewhere.
+The first version excepted only that file, which failed a script that plays both holders of three locks.
 
 | Option | Why not |
 |---|---|

@@ -11,7 +11,8 @@ namespace quorumfs {
 namespace {
 
 // If several mounts have a lock on one file, that of the nearest process counts, and then the
-// newest. So a process that has locked the file again is its holder once more.
+// newest. A process that has locked the file again acts as its next holder, so none of the earlier
+// mount's locks count.
 std::vector<MountLocks> find_foreign_locks(uint64_t cluster_id, uint64_t own_client_id,
                                            pid_t thread_id, uint32_t session_id) {
   std::vector<MountLocks> mounts = read_lock_records(cluster_id, session_id);
@@ -27,6 +28,11 @@ std::vector<MountLocks> find_foreign_locks(uint64_t cluster_id, uint64_t own_cli
                                    mount.client_id);
     }
   }
+  std::set<uint64_t> ignored_client_ids{own_client_id};
+  for (const auto& [inode_id, locks] : candidates) {
+    for (auto lock = std::next(locks.begin()); lock != locks.end(); ++lock)
+      ignored_client_ids.insert(std::get<2>(*lock));
+  }
   for (MountLocks& mount : mounts) {
     std::erase_if(mount.locks, [&](const ExclusiveLock& lock) {
       const auto found = candidates.find(lock.inode_id);
@@ -34,7 +40,7 @@ std::vector<MountLocks> find_foreign_locks(uint64_t cluster_id, uint64_t own_cli
     });
   }
   std::erase_if(mounts, [&](const MountLocks& mount) {
-    return mount.client_id == own_client_id || mount.locks.empty();
+    return ignored_client_ids.contains(mount.client_id) || mount.locks.empty();
   });
   return mounts;
 }

@@ -207,6 +207,14 @@ def test_former_holder_is_fenced_in_a_container_with_its_own_run_directory(clust
     check_known_issue((cluster.mounts[1] / "data").exists(), "the former holder removed the file")
 
 
+def test_process_that_locks_a_file_again_on_another_mount_is_its_next_holder(cluster):
+    with open_descriptor(cluster.mounts[0] / "lock", os.O_RDWR | os.O_CREAT) as lock, \
+            open_descriptor(cluster.mounts[0] / "other_lock", os.O_RDWR | os.O_CREAT) as other_lock:
+        assert try_flock(lock) and try_flock(other_lock)
+        take_over_lock(cluster)
+    assert (cluster.mounts[0] / "data").read_bytes() == b"new"
+
+
 def check_other_mount_fences_only_the_holder(cluster):
     first, second = cluster.mounts
     script = f"flock lock sh -c 'echo locked; read line; rm {second}/data; echo $?'"
