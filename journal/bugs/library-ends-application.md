@@ -31,6 +31,9 @@ Reads and writes of 16 MiB, and connections, ran with 0 to 200 MiB left below `R
 The crashes in OpenSSL were first attributed to its initialization, but they occur in processes that have already completed a handshake. Initializing it at load time was therefore not built.
 Direct primitives cannot replace a TLS handshake, and `CRYPTO_set_mem_functions` would replace the application's allocator for OpenSSL too.
 
+A later attempt made the creator of each thread wait until that thread had its local storage. On 2 cores, with each thread's start delayed by 10 ms, neither version crashed in 70 runs with 40 to 180 MiB left, so no gain could be shown, and it was not kept.
+It could not end the fault either: any other thread can take the last page, and the C++ runtime's storage is allocated inside glibc, which aborts. Static storage (`initial-exec`) would cover only this library's 1,337 bytes, and can make `dlopen` fail.
+
 `OPENSSL_INIT_NO_ATEXIT` has no effect if the application has initialized OpenSSL first, as `import ssl` does.
 
 The first version registered the exit handler with the first session. A model testing the fix found that it then ran before the destructors of

@@ -21,4 +21,9 @@ It still misses a loss if both histories gave the same term the same first index
 other four have the same disks as if it had never happened. So surviving k rollbacks needs n > 4 + k: 8 for three, and 9 for four. Restarting after four losses needs n <= 5, and after three n <= 6.
 No n does both, and 7 is the lowest that survives two rollbacks. So three rollbacks beside four lagging voters that were not replaced still lose changes, and a restart with three or four lost voters still needs `admin recover`.
 
+**Second check,** by another model. The argument holds, and the code has that bound: `get_poll_size(9)` is 6 others, and `has_enough_responses` counts only those with a log.
+With four voters lost, the restarted one and the other four cannot tell that state from one in which it is rolled back, and the lost four hold a commit with it. So even one tolerated rollback excludes that restart.
+With three lost, one restart leaves five running voters, which keep or elect a leader; only a second restart stops the group.
+The argument assumes that a replica knows nothing but its disk. A record in `/run` of its last term and log position would prove a disk current after a restart of only the process. It would not help after a reboot, and was not built, because it changes the restart rule and its model.
+
 **Tests.** `tests/cluster/test_voter_losses.py`, where those two cases are expected to fail, and `ConflictTest.SnapshotOfALaterLeaderStopsReplica`.
