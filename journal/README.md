@@ -117,6 +117,7 @@ Measurements and prototypes, including those that failed.
 - [The final figures of 0.6.0 on one host](experiments/one-host-figures-0.6.0.md)
 - [The floors of real programs in ordinary trees](experiments/ordinary-tree-floors.md)
 - [Overlapping the commit with the shards](experiments/overlapped-commit.md)
+- [Which planted bugs the oracles find](experiments/planted-bugs.md)
 - [What a commit costs on nine replicas](experiments/raft-commit-cost.md)
 - [Real programs against CephFS](experiments/real-programs.md)
 - [Reclamation and write latency](experiments/reclamation-latency.md)
@@ -153,6 +154,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
+- [Backfill stored nothing over a slow link](bugs/backfill-floods-slow-link.md)
 - [`backfill wait` aborted if partitions were added](bugs/backfill-wait-aborts-on-added-partition.md)
 - [`backfill wait` checked only a sample of the fragment files](bugs/backfill-wait-samples-files.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
@@ -170,6 +172,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Some synchronous writes were buffered and then lost](bugs/buffered-synchronous-writes.md)
 - [Buffered writes were committed after the loss or release of a lock on another file](bugs/buffered-writes-outlast-locks.md)
 - [`truncate` and `chmod` succeeded without changing any file](bugs/change-by-path-not-applied.md)
+- [A truncation that waited for buffered writes outlasted its lock](bugs/change-outlasts-lock-check.md)
+- [The history checker excused failures by stalls that had not happened](bugs/checker-invents-stalls.md)
 - [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
 - [A circuit breaker stayed open, and hid deletions](bugs/circuit-breaker-stays-open.md)
 - [A reader renewed its claims at a deposed leader](bugs/claims-renewed-at-deposed-leader.md)
@@ -179,6 +183,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
 - [A new leader read the inodes of all open files before any write](bugs/cold-watches-block-leader.md)
 - [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
+- [A cluster that 0.6.0 had filled stayed full](bugs/compaction-without-reserve.md)
 - [Two backups to one path both succeeded](bugs/concurrent-backups-replaced-file.md)
 - [Most of a burst of directory moves failed](bugs/concurrent-directory-moves.md)
 - [Concurrent flushes made RocksDB delay writes](bugs/concurrent-flushes-stall-writes.md)
@@ -219,7 +224,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
 - [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
-- [A client's first write is refused if it cannot reach two other leaders (open)](bugs/first-write-misses-relay.md)
+- [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
@@ -228,6 +233,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Files froze under a writer, or after its death](bugs/freeze-under-a-writer.md)
 - [Frozen files through the gateways](bugs/frozen-files-through-gateways.md)
 - [`fsck` reported no problem for unreadable files during a cleanup](bugs/fsck-misses-unreadable-files.md)
+- [`fsck` reported a freed segment as lost data of a backup](bugs/fsck-reports-freed-segment.md)
 - [`fsck` passed without checking a volume's snapshots](bugs/fsck-skipped-snapshots.md)
 - [The check for an unmounted disk missed a path with a symbolic link](bugs/fstab-symlink.md)
 - [fsync, write and close missed the loss of buffered writes](bugs/fsync-misses-dropped-writes.md)
@@ -255,6 +261,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Inspecting a caller during its execve could deadlock the mount](bugs/inspection-during-execve.md)
 - [An interrupted backup left its file and its retention](bugs/interrupted-backup-leftovers.md)
 - [RWF_APPEND and offset -1 of io_uring overwrote acknowledged records](bugs/io-uring-appends-and-offsets.md)
+- [io_uring calls at the file offset overwrote and repeated data, and a vector tore](bugs/io-uring-file-offset.md)
 - [A vectored io_uring write tore, and a first read at offset -1 was repeated](bugs/io-uring-vectors-and-first-reads.md)
 - [Jobs that start together on many mounts of one host fail](bugs/job-start-regression.md)
 - [`--json` printed paths that did not exist](bugs/json-replaced-name-bytes.md)
@@ -266,6 +273,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A disk that was absent at one start left duplicate fragments](bugs/late-disk-keeps-duplicates.md)
 - [A rename that timed out applied later](bugs/late-rename.md)
 - [A write that timed out applied after a truncation](bugs/late-write.md)
+- [Frequent changes of leader kept the lock of a dead mount](bugs/leader-changes-keep-locks.md)
 - [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
 - [Appends to leased files got `outcome_unknown`](bugs/leased-append-unknown.md)
 - [The library exhausted its descriptors on a large cluster](bugs/library-descriptors.md)
@@ -291,6 +299,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A loss of committed entries was not reported after 256 terms](bugs/loss-unreported-after-256-terms.md)
 - [After the procedure for lost committed changes, new files have wrong contents](bugs/lost-changes-reuse-ids.md)
 - [A former lock holder renamed, deleted and overwrote files](bugs/lost-lock-allows-changes.md)
+- [A former lock holder wrote through another mount or the library](bugs/lost-lock-on-other-clients.md)
 - [`maintenance start` succeeded while other nodes were down](bugs/maintenance-start-skips-checks.md)
 - [`makedirs` created the target of a dangling symlink](bugs/makedirs-through-symlink.md)
 - [Thousands of locks made a job's writes fail](bugs/many-locks-fail-writes.md)
@@ -311,8 +320,10 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A live directory was listed as empty](bugs/moved-directory-marked-dead.md)
 - [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
 - [msync replaced another mount's appends with zeros](bugs/msync-zeroes-append.md)
+- [A new leader forgot that space was low](bugs/new-leader-forgets-low-space.md)
 - [A new leader probes each open segment again, with a request per fragment](bugs/new-leader-probes-twice.md)
 - [Three statements about NFS were untrue](bugs/nfs-documented-behaviour.md)
+- [The failover of an NFS gateway lost locks and ended listings](bugs/nfs-failover.md)
 - [The NFS gateway admitted users whom an ACL or a snapshot's ancestors refuse](bugs/nfs-gateway-ignored-acls.md)
 - [Three faults of an NFS gateway's one process](bugs/nfs-workstations-shared-one-process.md)
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
@@ -351,7 +362,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A rack kept up to five fragments of a segment](bugs/rack-imbalance.md)
 - [Nothing scrubbed the journal of the replicas](bugs/raft-journal-not-scrubbed.md)
 - [A group had no leader for seconds after its faults had ended](bugs/raft-votes-are-not-repeated.md)
-- [Sequential reads collapse on a slow link (open)](bugs/read-ahead-floods-slow-link.md)
+- [Sequential reads collapse on a slow link](bugs/read-ahead-floods-slow-link.md)
 - [A disk forgot the read errors of all but 64 fragments](bugs/read-errors-are-forgotten.md)
 - [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
 - [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
@@ -375,13 +386,13 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The recreation of an unlinked frozen file made replicas diverge](bugs/recreation-of-unlinked-file.md)
 - [Redirected connections and repeated datagrams](bugs/redirection-and-replay.md)
 - [A sweep warned of references to a reclaimed segment](bugs/references-without-record.md)
-- [Writes to a deleted file give EIO just after an outage (open)](bugs/refusal-hides-deletion.md)
+- [Writes to a deleted file give EIO just after an outage](bugs/refusal-hides-deletion.md)
 - [A client refuses writes after its own pause](bugs/refusals-after-client-pause.md)
-- [Writes are refused just after a network outage (open)](bugs/refusals-after-outage.md)
+- [Writes are refused just after a network outage](bugs/refusals-after-outage.md)
 - [Commands reported a credential's refusals as lost nodes](bugs/refusals-reported-as-losses.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
 - [Six regressions from the fixes of the commands and mirrors](bugs/regressions-of-the-command-fixes.md)
-- [Relayed heartbeats keep an unreachable node up (open)](bugs/relayed-heartbeats-hide-a-lost-node.md)
+- [Relayed heartbeats keep an unreachable node up](bugs/relayed-heartbeats-hide-a-lost-node.md)
 - [`--release=ID` released every backup](bugs/release-of-one-backup-released-all.md)
 - [Fragments were relocated while nothing could be copied](bugs/relocation-without-sources.md)
 - [Replacing a dead mount exposed the local directory](bugs/remount-exposes-local-directory.md)
@@ -403,6 +414,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin restore-path` made unbuffered logs buffered](bugs/restore-path-changes-buffering.md)
 - [`admin restore-path` copied files of other volumes](bugs/restore-path-ignored-credential.md)
 - [`admin restore-path` split a hard link that was being created](bugs/restore-path-splits-hard-link.md)
+- [Open descriptors returned pages that a restore had undone](bugs/restore-serves-cached-pages.md)
 - [One voter acknowledged writes after a restore or recovery](bugs/restore-serves-with-one-voter.md)
 - [`admin restore` filled the metadata disks](bugs/restore-without-space.md)
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
@@ -418,6 +430,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A second signal killed a node that was exiting](bugs/second-signal-kills-exiting-node.md)
 - [A node could start only once on a full file system](bugs/second-start-on-full-disk.md)
 - [A client kept a segment on a hung disk](bugs/segment-on-hung-disk.md)
+- [`sendfile` returned old bytes from a dirty page](bugs/sendfile-of-dirty-pages.md)
 - [`setxattr` by path gave `ESTALE` while the file was being replaced](bugs/setxattr-during-replacement.md)
 - [A pause of 8 s lost a lock](bugs/short-pause-loses-lock.md)
 - [After a buffered append, copies omitted acknowledged bytes](bugs/short-size-after-buffered-append.md)
@@ -426,6 +439,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
 - [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
 - [Backfill of a large file onto a slow disk exceeded 10 minutes](bugs/slow-disk-exceeds-backfill-deadline.md)
+- [A slow disk beside a hung one stays locked after the node's stop](bugs/slow-disk-stays-locked.md)
 - [Three slow disks failed most writes](bugs/slow-disks-fail-writes.md)
 - [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
 - [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)
@@ -444,6 +458,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An abandoned `replication` directory rolled the metadata back](bugs/stale-replica-directory.md)
 - [A writer was acknowledged before a running, connected mount knew its change](bugs/stale-size-in-outage.md)
 - [Copies and asynchronous reads ended early on a mount that was cut off](bugs/stale-size-on-cut-off-mount.md)
+- [Reads ended early on a mount that was paused, or that mapped or wrote the file](bugs/stale-size-without-a-lease.md)
 - [After an open with O_PATH, other calls used its old attributes](bugs/stale-status-after-o-path.md)
 - [A start waited for a disk that began to hang during its recovery](bugs/start-waits-for-hung-disk.md)
 - [`status` was healthy before a voter replacement had ended](bugs/status-healthy-during-voter-replacement.md)
@@ -459,7 +474,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A full file system, or a minute without descriptors, failed disks until a restart](bugs/stores-fail-on-exhaustion.md)
 - [A symlink replaced the file to which it led](bugs/symlink-replaced-its-target.md)
 - [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
-- [syncfs succeeds although buffered writes are lost](bugs/syncfs.md)
+- [syncfs succeeded although buffered writes were lost](bugs/syncfs.md)
 - [The takeover socket gave `/dev/fuse` to a container](bugs/takeover-admitted-containers.md)
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
@@ -470,7 +485,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
 - [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
 - [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
-- [Draining a truncated majority spreads the truncated copy (open)](bugs/truncated-majority.md)
+- [Draining a truncated majority spreads the truncated copy](bugs/truncated-majority.md)
 - [A truncating open of a frozen file made its change in a lookup, and then again](bugs/truncating-open-of-frozen-file.md)
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
