@@ -27,7 +27,7 @@ Neither test has the commands of the snapshot catalog, `fence_epoch`, `raise_com
 
 ## The features under faults
 
-`FeatureFaultsTest` passed 9 seeds of both of its tests, and found no bug of the product. It has no recovery, no mirror and no exceeded quota.
+`FeatureFaultsTest` passed 60 seeds of both of its tests, and found no bug of the product. It has no recovery, no mirror and no exceeded quota.
 
 ## ThreadSanitizer
 
@@ -35,3 +35,5 @@ The suppression of RocksDB's frames stays, because a rule cannot tell its buffer
 The store instead reports a read before and after each call, from a stack without RocksDB.
 
 The first planted race, on a value of 4 KiB during `write`, was reported without that change too, probably because libstdc++ copies it, so that the stack has no frame of RocksDB.
+
+The tests of the store and of real disks then passed 12 times under ThreadSanitizer, without a report.
