@@ -22,14 +22,11 @@ The `mmap` then returns, and a repetition of the write succeeds. The check of a 
 **What remains,** by the source of 6.12.124: the kernel itself needs `mmap_lock` to pin a page of the buffer that is not present. If it deadlocks there, the mount has no request to refuse. Only the last alternative prevents that; with it, 32 threads' writes took 47 ms instead of 5.5 ms.
 A model testing the fix showed this hang in 3 of 3 runs. It has no test: one in Python never hit the race, and one in C++ did not end within 80 s in 4 of 4 runs, for an unknown reason. In 2 of 6 runs, writes to other files got `EINTR` too, because the detection does not know which file is being mapped.
 
+**Tests.** `test_mmap_during_large_overwrites_of_its_process_returns` in `tests/cluster/test_mappings_beside_calls.py`. `test_mmap_interrupts_no_overwrite_of_its_process` is expected to fail.
+
 **Serial overwrites were measured again,** by mapping the file, which has the same effect in the kernel. Sixteen threads made 48 overwrites on disks of 200 ms. In one run, 38 were refused instead of 20.
 That would turn a rare hang into refused writes whenever disks are slow, so the hang stays a known issue.
 
-## Second fix
-
-A deterministic hang is worse than a clear refusal, so opens now omit `FOPEN_PARALLEL_DIRECT_WRITES`. Only Ganesha's keep it, because that server maps no file. The detection stays for the descriptors that a takeover inherits.
-Keeping the flag for `O_WRONLY` is no fix: the process can map the file through another descriptor, and the wait belongs to the inode.
-
-**Cost.** Synchronous overwrites of one file on one mount run one at a time, as measured above, and are [refused like appends](queued-appends.md) if they would miss their deadline. AIO and io_uring overwrites stay concurrent [only with `FUSE_ASYNC_DIO`](io-uring-file-offset.md).
-
-**Tests.** `test_first_mapping_returns_beside_an_overwrite_from_an_absent_page` and `test_mmap_interrupts_no_overwrite_of_its_process`.
+**Serial overwrites were then built and undone.** Commit fbf4f2e8 omitted the flag, and both tests above passed.
+A model testing it overwrote disjoint ranges of one file on a healthy cluster. With 64 threads and disks of 20 ms, 68 of 128 writes gave `EIO`, against none before. With 32 threads, 2 MiB and disks of 40 ms, a write took 7.9 s instead of 0.8 s.
+Keeping the flag only for `O_WRONLY` is no fix: the process can map the file through another descriptor, and the wait belongs to the inode. `mmap` sends no request before it.

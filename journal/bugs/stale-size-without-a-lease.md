@@ -20,6 +20,18 @@ The watchdog process inflates the sizes for a mount that has stopped running.
 
 An inflation between the refresh of an `lseek(SEEK_END)` and its return would make that call return the inflated size. By reading, the earlier probe had that race. The mount now takes the inode's lock first.
 
+A model testing the fix found that the expiry's page writes had the usual timeout, so an outage of over 10 s discarded stores that nobody had synchronized. They now wait for the watch, or for a call that needs them.
+It also found that a system call with a buffer in a dropped page gave `EFAULT` after the timeout of page reads. It now waits too, even if it is a write to the mount.
+That model found three more faults of the first version:
+
+| Fault | Fix |
+|---|---|
+| A page read ended before the size was restored, so `sendfile` sent the zeros after the end of the file | A short page read waits until `statx` shows the size. The refresh itself then still waits for that page |
+| With 19,000 open files, a refresh waited for over 2 s, which counts as success. `lseek(SEEK_END)` then returned 1 TiB | It repeats the refresh, and fails after 10 s. The size of a file with a writer is then not inflated again, and never by the watchdog |
+| The state of 0.6.0 does not name the appenders, so an inherited one was refused | Each inherited writer counts as one |
+
+While the size is inflated, the kernel refuses a long `copy_file_range` within one file with `EINVAL`, because its ranges overlap. That remains.
+
 **Cost.** A mount sends 13 requests per second to the leader of each partition in which it has a file open for reading, instead of 17 to one voter. Programs and published or frozen files need none.
 If 3,000 mounts keep a file of one ordinary directory open, its leader gets 40,000 per second; that was not measured. A failover of over 150 ms drops the pages of mapped data files, and page faults wait for the next leader.
 

@@ -30,6 +30,7 @@ The page still failed with `EIO` in five cases. With two storing processes on ea
 | The leader changed | The same |
 
 A first version answered a page write early only after the commit of the page's previous one. Two mounts then waited for each other until the timeout, as the new test showed.
+A model testing the fix made `msync` hang on a hard mount, which repeated the read of discarded old data. A failure of that read is now a conflict.
 The request that verified the watch could also be answered by a deposed leader. It now has a read barrier.
 
 **Cost.** About 20 MB more per GB of writable pages, by the size of the records. A writer still waits for up to 40 ms for another mount's write of the same page, which it would otherwise restart each time.

@@ -143,11 +143,44 @@ Task<void> AttributeRefresher::drop_pages_without_commits(std::shared_ptr<MountN
 
 Task<Result<void>> AttributeRefresher::end_size_inflation(std::shared_ptr<MountNode> node) {
   context_.open_file_updater.update_pause_guard(*node);
-  if (!node->kernel_attributes.is_size_inflated()) co_return Result<void>{};
+  const auto is_exact = [&] {
+    return !node->kernel_attributes.is_size_inflated() && !raised_node_ids_.contains(node->node_id);
+  };
+  if (is_exact()) co_return Result<void>{};
   const absl::Cleanup finish_call = [this, position = deflated_node_ids_.insert(node->node_id)] {
     deflated_node_ids_.erase(position);
   };
-  co_return co_await refresh_attributes(node);
+  // A refresh also succeeds if it has not reached the kernel in time.
+  for (const Deadline deadline = loop_.get_time() + kRefreshTimeout;
+       !is_stopped_ && loop_.get_time() < deadline;) {
+    QFS_CO_RETURN_IF_ERROR(co_await refresh_attributes(node));
+    if (is_exact()) co_return Result<void>{};
+    co_await loop_.sleep_for(kPageLockTimeout);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the kernel keeps the size of an expired watch");
+}
+
+Task<Result<void>> AttributeRefresher::end_size_inflation_under_page_lock(
+    std::shared_ptr<MountNode> node) {
+  std::optional<Result<void>> result;
+  TaskScope scope(loop_);
+  scope.spawn(detail::store_result(end_size_inflation(node), result));
+  while (!co_await scope.join(loop_.get_time() + kPageLockTimeout)) {
+    const auto status = std::make_shared<struct statx>();
+    const auto read_status = [status, prefix = directory_name_prefix_](
+                                 const Descriptor& root, size_t index) -> Result<void> {
+      const std::string path =
+          fmt::format("{}/{}", format_directory_path(prefix, index), kFlushedName);
+      if (statx(root.get_number(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, status.get()) == 0)
+        return {};
+      return make_system_error(errno, "statx in the refresh directory");
+    };
+    const Result<void> read = co_await accessor_.run_call(node->node_id, read_status);
+    if (read && !raised_node_ids_.contains(node->node_id) &&
+        !node->kernel_attributes.is_inflated_offset(status->stx_size))
+      co_return read;
+  }
+  co_return result.value_or(Result<void>{});
 }
 
 Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
@@ -161,7 +194,12 @@ Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
     co_return;
   }
   attributes.record_size_inflation(attributes.get_inflated_size());
-  co_await send_size(*node, attributes.get_inflated_size());
+  const uint64_t size = attributes.get_inflated_size();
+  co_await send_size(*node, size);
+  // A refresh waits for the notification only for a limited time, and so can have preceded it.
+  const bool is_overtaken = !attributes.is_size_inflated();
+  attributes.record_size_inflation(size);
+  if (is_overtaken) std::ignore = co_await refresh_attributes(node);
 }
 
 Task<void> AttributeRefresher::send_size(MountNode& node, uint64_t size) {

@@ -42,8 +42,11 @@ class AttributeRefresher {
   // Makes the kernel's size far too large until the next refresh, if that `is_needed`. The node
   // must have no pages. Does nothing while a call depends on the exact size.
   Task<void> inflate_size(std::shared_ptr<MountNode> node, std::function<bool()> is_needed);
-  // Call it directly before adding a writer. Errors: those of refresh_attributes().
+  // Call it directly before a reply after which the kernel needs the exact size.
+  // Errors: kUnavailable if the size stays inflated.
   Task<Result<void>> end_size_inflation(std::shared_ptr<MountNode> node);
+  // The same for a page read. The refresh stores the size, but then waits for that read's pages.
+  Task<Result<void>> end_size_inflation_under_page_lock(std::shared_ptr<MountNode> node);
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);

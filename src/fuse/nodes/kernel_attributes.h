@@ -126,7 +126,8 @@ class KernelAttributes {
   uint64_t min_size_ = UINT64_MAX;
   uint64_t inflation_change_count_ = 0;
   // Since the file last had no writer, it was opened with O_APPEND or has had an append.
-  bool has_appender_ = false;
+  // The state of a mount of 0.6.0 lacks it.
+  bool has_appender_ = true;
   TimePoint seek_time_;
   // The last one. A takeover waits for all buffered writes and all queries.
   WriteResult buffered_commit_;

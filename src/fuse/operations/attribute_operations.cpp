@@ -111,7 +111,9 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
     // No inflation of the size may begin between the refresh and the end of the call.
     if (is_seek) {
       node->kernel_attributes.record_seek(context.get_time());
-      context.open_file_updater.update_pause_guard(*node);
+      // A write at the result is an append, so that size must never be inflated.
+      if (node->writer_count > 0) node->kernel_attributes.set_has_appender(true);
+      QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.end_size_inflation(node));
     }
     QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
     if (is_seek) node->kernel_attributes.record_seek(context.get_time());

@@ -62,9 +62,9 @@ Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNo
                                             PageAccessQueue::Access& page_read, SystemCall call) {
   const PageAccessQueue& accesses = node.mapping.accesses;
   while (!co_await page_read.wait_for_predecessors(context.get_time() + kInvalidationTimeout)) {
-    // SIGBUS must not end a program only because the expiry has dropped its pages.
-    const bool may_refault =
-        call.number == SystemCall::kUnknown && accesses.had_pages_at_suspension();
+    // No access to a mapping may fail only because the expiry has dropped its pages.
+    const bool may_refault = call.number != SYS_sendfile && call.number != SYS_copy_file_range &&
+                             accesses.had_pages_at_suspension();
     if (accesses.are_reads_suspended() && !may_refault) {
       co_return make_error(ErrorCode::kUnavailable,
                            "no leader has confirmed the file's watch within {} s",
@@ -115,6 +115,12 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_page_read_start(context, *node, page_read, call));
     QFS_CO_ASSIGN_OR_RETURN(
         data, co_await context.client.read_file(node->handle, offset, length, &extents));
+    // With an inflated size, the kernel would take the zeros after the end of the file for data.
+    if (data.size() < length && node->kernel_attributes.is_size_inflated() &&
+        !node->mapping.accesses.are_reads_suspended()) {
+      QFS_CO_RETURN_IF_ERROR(
+          co_await context.attribute_refresher.end_size_inflation_under_page_lock(node));
+    }
   } while (node->mapping.accesses.are_reads_suspended());
   record_page_read(context, *node, offset, length, data.get_view(), extents);
   context.session.reply_with_data(request.get_raw_request(), std::move(data));

@@ -65,6 +65,7 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
   if ((file.flags & O_ACCMODE) == O_RDWR) {
     open_file.process_session_id = get_process_session_id(request.get_caller().pid);
   }
+  if (node->writer_count == 0) node->kernel_attributes.set_has_appender(false);
   if (is_writable(file.flags)) {
     open_file.is_writable = true;
     ++node->writer_count;
@@ -77,10 +78,7 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
   file.direct_io = is_writable(file.flags) || !node->mapping.has_final_pages ||
                    node->reservation.is_reserved || needs_serial_requests(context, file.flags);
   file.fh = context.next_open_handle++;
-  // A file's first mmap(2) waits for parallel writes with a lock that they need to pin their
-  // buffers. Ganesha maps no file.
-  if (file.direct_io && context.nfs_gateway.is_server_thread(origin.thread_id))
-    context.session.allow_parallel_writes_in_next_reply();
+  if (file.direct_io) context.session.allow_parallel_writes_in_next_reply();
   return context.open_files[file.fh] = std::move(open_file);
 }
 

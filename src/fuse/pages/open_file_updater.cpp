@@ -154,6 +154,8 @@ std::shared_ptr<void> OpenFileUpdater::restore_watch(const SavedWatch& saved) {
   auto watch = std::make_shared<Watch>(*this, saved.attributes);
   watch->get_file().is_partially_updated = saved.needs_update;
   watch->get_file().lease.renewal_time = saved.renewal_time;
+  if (const auto node = context_.nodes.find_node(handle); node && node->writer_count == 0)
+    node->kernel_attributes.set_has_appender(false);
   watches_[handle] = watch;
   watcher_->add_watch(handle, watch);
   return watch;

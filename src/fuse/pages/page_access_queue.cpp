@@ -57,13 +57,20 @@ Task<Result<void>> PageAccessQueue::Access::run_page_write(Task<Result<void>> co
   TaskScope scope(Runtime::get_current());
   scope.spawn(reply_at_urgent_change(std::move(send_reply)));
   co_await wait_for_predecessors();
+  // The commit's timeout must not discard stores that only the suspension has taken from the
+  // kernel.
+  co_await queue_.progressed_.wait_until([this] {
+    return !queue_.are_reads_suspended_ ||
+           (early_reply_number_ != 0 && early_reply_number_ <= queue_.awaited_reply_count_);
+  });
   co_return co_await commit;
 }
 
 Task<void> PageAccessQueue::Access::reply_at_urgent_change(std::function<void()> send_reply) {
   // Its pages need not overlap, because fsync(2) sends no page write until all earlier ones end.
   co_await queue_.progressed_.wait_until([this] {
-    return std::ranges::count(queue_.accesses_, Kind::kUrgentChange, &Access::kind_) > 0;
+    return queue_.are_reads_suspended_ ||
+           std::ranges::count(queue_.accesses_, Kind::kUrgentChange, &Access::kind_) > 0;
   });
   early_reply_number_ = ++queue_.early_reply_count_;
   send_reply();
@@ -108,6 +115,9 @@ Task<void> PageAccessQueue::wait_for_answered_writes(Range range) {
     return access->early_reply_number_ != 0 && access->early_reply_number_ <= reply_count &&
            has_overlap(access->pages_, range);
   };
+  if (std::ranges::none_of(accesses_, is_awaited)) co_return;
+  awaited_reply_count_ = early_reply_count_;
+  progressed_.notify_all();
   co_await progressed_.wait_until([&] { return std::ranges::none_of(accesses_, is_awaited); });
 }
 
@@ -117,7 +127,7 @@ Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline)
 
 void PageAccessQueue::set_reads_suspended(bool is_suspended) {
   if (std::exchange(are_reads_suspended_, is_suspended) == is_suspended) return;
-  had_pages_at_suspension_ = is_suspended && !cached_pages_.empty();
+  had_pages_at_suspension_ |= is_suspended && !cached_pages_.empty();
   progressed_.notify_all();
 }
 

@@ -31,7 +31,8 @@ class PageAccessQueue {
     // the earlier page reads that have started to fetch data.
     Task<bool> wait_for_predecessors(Deadline deadline = kNoDeadline);
     // Of a page write: returns the result of `commit`. Calls `send_reply` before its end if there
-    // is an urgent change.
+    // is an urgent change or a suspension. During the latter, `commit` starts only if it is
+    // awaited.
     Task<Result<void>> run_page_write(Task<Result<void>> commit, std::function<void()> send_reply);
     // Of a change: the pages that its invalidation may not have dropped yet.
     RangeSet get_remaining_pages() const {
@@ -70,7 +71,7 @@ class PageAccessQueue {
   // While they are suspended, no page read starts.
   void set_reads_suspended(bool is_suspended);
   bool are_reads_suspended() const { return are_reads_suspended_; }
-  // Returns whether the current suspension began with cached pages.
+  // Returns whether any suspension began with cached pages.
   bool had_pages_at_suspension() const { return had_pages_at_suspension_; }
   // For a node whose pages no watch can keep current.
   void refuse_page_reads() { are_reads_refused_ = true; }
@@ -112,6 +113,8 @@ class PageAccessQueue {
   // A takeover waits for their invalidation.
   RangeSet failed_pages_;
   uint64_t early_reply_count_ = 0;
+  // A call has waited for the page writes up to this number.
+  uint64_t awaited_reply_count_ = 0;
   bool are_reads_suspended_ = false;
   bool had_pages_at_suspension_ = false;
   bool is_program_ = false;

@@ -117,7 +117,10 @@ Task<Result<void>> PageWriter::fetch_page_copies(const Target& target, Range ran
   const Result<Buffer> data =
       co_await client_.read_extents(target.pages.list_extents(pages), pages);
   if (data) page_copies_.add_pages(target.handle, pages.begin, data->get_view());
-  if (data || has_error(data, ErrorCode::kSegmentReclaimed)) co_return Result<void>{};
+  // Data that reclamation has discarded from a live segment is unavailable for ever.
+  if (data || has_error(data, ErrorCode::kSegmentReclaimed) ||
+      has_error(data, ErrorCode::kUnavailable))
+    co_return Result<void>{};
   co_return Failure(data.error());
 }
 

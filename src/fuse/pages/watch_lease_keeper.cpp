@@ -116,8 +116,8 @@ void WatchLeaseKeeper::update_pause_guard(FileHandle handle) {
   if (!node || context_.is_handing_over || node->mapping.accesses.may_have_pages({0, UINT64_MAX}))
     return;
   const KernelAttributes& attributes = node->kernel_attributes;
-  if (attributes.has_appender() ||
-      context_.get_time() < attributes.get_seek_time() + kMaxSeekDuration)
+  // The watchdog's notification can be late, which must not move a write.
+  if (node->writer_count > 0 || context_.get_time() < attributes.get_seek_time() + kMaxSeekDuration)
     return;
   lease.guard_slot_index = pause_guard_->add_size(node->node_id, attributes.get_inflated_size());
 }
@@ -157,6 +157,10 @@ void WatchLeaseKeeper::check_partition(PartitionId partition_id, PartitionState&
   // If the leader has dropped the watches, its response starts their registration.
   if (partition.heartbeats.get_task_count() < kMinLeaseIntervalCount)
     partition.heartbeats.spawn(send_heartbeat(partition_id));
+  update_leases(partition);
+}
+
+void WatchLeaseKeeper::update_leases(PartitionState& partition) {
   const auto is_current = [&](uint64_t confirmed_interval) {
     return interval_count_ - confirmed_interval + 1 <
            std::max<uint64_t>(partition.watch_timeout / kCheckInterval, kMinLeaseIntervalCount + 1);
@@ -215,6 +219,7 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   partition.confirmed_interval = interval_count_;
   if (response->watch_timeout_ms() != 0)
     partition.watch_timeout = response->watch_timeout_ms() * 1ms;
+  update_leases(partition);
   // The timeout of a change that the leader has already notified can end at any time.
   if (!response->status().changes().empty()) co_return;
   for (const fuse_ino_t node_id : context_.writable_mapping_node_ids) {

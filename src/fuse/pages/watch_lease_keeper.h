@@ -75,6 +75,8 @@ class WatchLeaseKeeper {
   void remove_from_pause_guard(FileHandle handle, WatchLease& lease);
   void expire_lease(MountNode& node, WatchLease& lease);
   void check_partition(PartitionId partition_id, PartitionState& partition);
+  // Expires the unconfirmed leases, and ends the expiry of the confirmed ones.
+  void update_leases(PartitionState& partition);
   Task<void> send_heartbeat(PartitionId partition_id);
   // Returns the file's node if calls can depend on its size or pages in the kernel.
   std::shared_ptr<MountNode> find_protected_node(FileHandle handle) const;

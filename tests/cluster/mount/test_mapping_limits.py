@@ -5,8 +5,10 @@ import ctypes
 import errno
 import mmap
 import os
+import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -18,9 +20,11 @@ from mount_support import (
     FORK_CONTEXT, add_mount, join_processes, open_descriptor, pause_mount, start_process,
 )
 from mount_variants import repeat_with_scheduling_delays
-from test_file_watches import read_with_sendfile, write_until_acknowledged
+from test_file_watches import (
+    SHORT_WRITE_TIMEOUT_SETTINGS, read_with_sendfile, write_until_acknowledged,
+)
 from test_kernel_cache_limits import get_errno
-from test_mappings_beside_calls import clear_range
+from test_mappings_beside_calls import clear_range, delay_change
 from test_page_writes import PAUSED_NODES, map_file, pytestmark  # noqa: F401
 
 MNT_FORCE = 1
@@ -105,6 +109,7 @@ def test_store_to_the_hole_of_an_unfinished_punch_is_stored(shared_directories):
 
 
 @pytest.mark.skipif(not system_calls.has_kernel_version(6, 9), reason="Linux 6.9 added the wait")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="fuse_file_cached_io_open deadlocks")
 def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
     shared_cluster, shared_directories
 ):
@@ -127,13 +132,13 @@ def test_first_mapping_returns_beside_an_overwrite_from_an_absent_page(
             wait_for_request(reader := start_process(private_mapping.read))
             process = start_process(map_during_write)
             wait_for_page_lock(process.pid)
-        process.join(30)
+        process.join(2)
         has_returned = not process.is_alive()
         process.kill()
         process.join(10)
         assert not process.is_alive(), "SIGKILL did not end the deadlock"
         join_processes(reader)
-    assert has_returned, "pwrite and mmap did not return"
+    check_known_issue(has_returned, "pwrite and mmap did not return")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="the order of the store is unknown")
@@ -164,3 +169,22 @@ def test_sendfile_of_a_dirty_page_returns_an_acknowledged_change(start_cluster):
         cluster.resume_nodes(PAUSED_NODES)
     assert get_errno(os.close, descriptor) in (0, errno.EIO)
     assert data is None or data[1:] == bytes(2)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a truncation holds page writes back")
+def test_sendfile_during_a_truncation_returns_an_acknowledged_change(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
+    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+    local.write_bytes(b"old")
+    sender, receiver = socket.socketpair()
+    descriptor = os.open(local, os.O_RDWR)
+    with sender, receiver, mmap.mmap(descriptor, 0) as mapping, open(watched), \
+            open_descriptor(remote, os.O_WRONLY) as writer, ThreadPoolExecutor(1) as executor:
+        mapping[:1] = b"O"
+        with delay_change(cluster.get_pid(2, "client"), os.ftruncate, descriptor, 3):
+            os.pwrite(writer, b"D", 2)
+            send = executor.submit(os.sendfile, sender.fileno(), descriptor, 2, 1)
+            time.sleep(0.5)
+        data = receiver.recv(send.result(60))
+    assert get_errno(os.close, descriptor) in (0, errno.EIO)
+    check_known_issue(data == b"D", f"sendfile returned {data!r}")

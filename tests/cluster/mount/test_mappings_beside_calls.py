@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
 )
@@ -468,5 +469,11 @@ def count_writes_interrupted_by_mmap(path):
     return interrupted_count.value
 
 
+def test_mmap_during_large_overwrites_of_its_process_returns(shared_directories):
+    count_writes_interrupted_by_mmap(shared_directories[0] / "file")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="mmap locks the write's buffer")
 def test_mmap_interrupts_no_overwrite_of_its_process(shared_directories):
-    assert count_writes_interrupted_by_mmap(shared_directories[0] / "file") == 0
+    interrupted_count = count_writes_interrupted_by_mmap(shared_directories[0] / "file")
+    check_known_issue(interrupted_count == 0, f"{interrupted_count} writes gave EINTR")

@@ -9,8 +9,11 @@ import time
 import pytest
 
 from conftest import run_cluster
+from local_cluster import wait_until
 from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
-from test_file_watches import LONG_TIMEOUT_SETTINGS, write_until_acknowledged
+from test_file_watches import LONG_TIMEOUT_SETTINGS
+from test_kernel_cache_limits import get_errno
+from test_mappings_beside_calls import clear_range
 from test_page_writes import map_file, pytestmark  # noqa: F401
 from test_takeover import ReplaceableMount
 
@@ -77,8 +80,9 @@ def test_store_is_merged_after_a_takeover(shared_cluster, paths):
     with add_mount(shared_cluster) as (root, _), open_descriptor(paths[1], os.O_WRONLY) as writer:
         mount = ReplaceableMount(shared_cluster, root, paths[0].parent.name, None)
         with map_file(mount.directory / "file") as (_, mapping):
-            mapping[:1] = b"a"
+            assert mapping[:1] == b"."
             mount.replace_process()
+            mapping[:1] = b"a"
             os.pwrite(writer, b"b", 1)
     assert paths[1].read_bytes()[:3] == b"ab."
 
@@ -149,15 +153,20 @@ def test_conflict_fails_only_the_calls_that_acknowledge_stores(paths):
         os.close(descriptor)
 
 
-@pytest.mark.parametrize("fault", ["kill_nodes", "pause_nodes"])
-def test_store_is_merged_after_a_leader_failure(start_cluster, fault):
+def test_store_is_merged_after_a_leader_failure(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1],
                             settings={"metadata.watch_timeout_ms": 1000})
     local, remote = (mount / "file" for mount in cluster.mounts)
     local.write_bytes(b"..")
-    leader_indexes = cluster.get_leader_indexes()[:1]
+    status = cluster.get_report("status")["partitions"][0]
+    storage_indexes = [index for index in range(14) if f"node.{index}" not in status["members"]][:3]
     with map_file(local) as (_, mapping), open_descriptor(remote, os.O_WRONLY) as writer:
         mapping[1:] = b"a"
-        getattr(cluster, fault)(leader_indexes)
-        write_until_acknowledged(writer, b"b")
-    assert remote.read_bytes() == b"ba"
+        # A hole punch needs no shards, so only the page write waits for the next leader.
+        cluster.pause_nodes(storage_indexes)
+        wait_until(lambda: get_errno(clear_range, writer, 0, 1) == 0)
+        cluster.kill_nodes([int(status["leader"].removeprefix("node."))])
+        # The attempt that the former leader has verified fails meanwhile.
+        time.sleep(3)
+        cluster.resume_nodes(storage_indexes)
+    assert remote.read_bytes() == b"\0a"
