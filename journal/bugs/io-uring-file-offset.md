@@ -23,10 +23,20 @@ Two faults of the plain change were found before it landed:
   `fuse_direct_write_iter` adds the whole call to the thread's `write_bytes` first, so a request that equals the growth of that counter is complete.
 - io_uring continues a short read, as the table's last row shows, and would join two versions of the file. The mount fails that second request with `EINTR`, and the call returns the short count.
 
-**Cost.** A thread has one request in progress, which made deep queues of small reads [30 times slower](../decisions/mount-caller-rules.md). `-o async_dio` restores the flag. Writes of over 64 MiB are refused, as are large or vectored writes by a worker whose entry is gone.
+**A wrong first version.** It read ahead from any entry that matched the first request. A model testing it showed that a later entry with the same first MiB stored its frame in place of another, and that a finished one of another ring stored 4 MiB for a write of 2.
+Finished entries of other lengths also caused refusals. The mount now reads ahead in two cases only:
+
+| Caller | Why the bytes are right |
+|---|---|
+| The submitting thread, as with `O_DIRECT` and AIO | Its entry is among the unconsumed ones, which the program cannot reuse. All that match must have the same buffers |
+| A worker, for one buffer at an explicit offset | The entry has the counted length and the file's descriptor, in the only busy ring. If it is not the write's own, it is a later write of exactly that range, whose data then appears early |
+
+A worker's split append is refused, because no counter shows an entry that the program has prepared but not yet published.
+
+**Cost.** A thread has one request in progress, which made deep queues of small reads [30 times slower](../decisions/mount-caller-rules.md). `-o async_dio` restores the flag. Writes of over 64 MiB are refused, as are a worker's other split writes.
 A mount without the flag cannot be taken over by 0.6.0.
 
 **Still open** with the flag: before 7.3, with `-o async_dio`, and after the takeover of a mount of 0.6.0. In 6.12.124, `fuse_direct_IO` does not advance `ki_pos` without the flag either, so `__io_read` would repeat every short read at the same offset.
 That is why the inspection of rings and the gathering of parts could not be deleted. The commit that changed this was not found, so release candidates of 7.3 keep the flag.
 
-**Tests.** `tests/cluster/mount/test_waiting_asynchronous_io.py`. `test_asynchronous_io.py` now mounts with `async_dio`.
+**Tests.** `tests/cluster/mount/test_waiting_asynchronous_io.py` and `test_ring_entry_matching.py`. `test_asynchronous_io.py` now mounts with `async_dio`.

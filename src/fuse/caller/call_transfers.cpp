@@ -22,6 +22,8 @@ struct RingState {
   bool is_idle = false;
   // It also has no submission in progress, whose entries do not yet count as consumed.
   bool is_drained = false;
+  uint32_t submitted_count = 0;
+  bool is_only_busy_ring = false;
 };
 
 RingState read_ring_state(pid_t thread_id, uint64_t address) {
@@ -40,10 +42,11 @@ RingState read_ring_state(pid_t thread_id, uint64_t address) {
   return {.entry_count = std::max(get_word(layout->sq_off.ring_entries), 1U),
           .consumed_count = get_word(layout->sq_off.head),
           .is_idle = is_idle,
-          .is_drained = is_idle && get_word(layout->sq_off.tail) == get_word(layout->sq_off.head)};
+          .is_drained = is_idle && get_word(layout->sq_off.tail) == get_word(layout->sq_off.head),
+          .submitted_count = get_word(layout->sq_off.tail)};
 }
 
-// Calls visit(entry, age, is_in_drained_ring) for each submission entry of the thread's process.
+// Calls visit(entry, index, ring) for each submission entry of the thread's process.
 template <typename Visit>
 void visit_submission_entries(pid_t thread_id, Visit visit) {
   std::vector<SharedMapping> mappings = read_shared_mappings(thread_id);
@@ -54,9 +57,12 @@ void visit_submission_entries(pid_t thread_id, Visit visit) {
     if (mapping.file_offset != IORING_OFF_SQ_RING) continue;
     rings_by_inode_id[mapping.inode_id] = read_ring_state(thread_id, mapping.begin);
   }
+  const auto busy_count = std::ranges::count_if(
+      rings_by_inode_id, [](const auto& entry) { return !entry.second.is_drained; });
   for (const SharedMapping& mapping : mappings) {
     if (mapping.file_offset != IORING_OFF_SQES) continue;
-    const RingState& ring = rings_by_inode_id[mapping.inode_id];
+    RingState& ring = rings_by_inode_id[mapping.inode_id];
+    ring.is_only_busy_ring = busy_count == 1 && !ring.is_drained;
     const size_t length = mapping.end - mapping.begin;
     const auto entries =
         read_array<io_uring_sqe>(thread_id, mapping.begin, length / sizeof(io_uring_sqe));
@@ -64,8 +70,7 @@ void visit_submission_entries(pid_t thread_id, Visit visit) {
     const size_t stride =
         std::cmp_greater(length, getpagesize()) && entries.size() > ring.entry_count ? 2 : 1;
     for (uint32_t index = 0; index * stride < entries.size(); ++index) {
-      const uint64_t age = (ring.consumed_count - 1 - index) % ring.entry_count;
-      visit(entries[index * stride], ring.is_idle ? age + UINT32_MAX : age, ring.is_drained);
+      visit(entries[index * stride], index, ring);
     }
   }
 }
@@ -105,7 +110,8 @@ std::vector<Transfer> read_aio_writes(const SystemCall& call) {
                            .is_vectored = is_vectored,
                            .offset = static_cast<uint64_t>(block.aio_offset),
                            .flags = static_cast<uint32_t>(block.aio_rw_flags),
-                           .is_32_bit = call.is_32_bit});
+                           .is_32_bit = call.is_32_bit,
+                           .is_being_submitted = true});
     }
   }
   return transfers;
@@ -118,20 +124,24 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
           : std::array{IORING_OP_WRITEV, IORING_OP_WRITE, IORING_OP_WRITE_FIXED};
   std::vector<Transfer> transfers;
   const bool is_32_bit = is_32_bit_program(thread_id);
-  visit_submission_entries(
-      thread_id, [&](const io_uring_sqe& entry, uint64_t age, bool is_drained) {
-        const bool is_vectored = entry.opcode == vectored_opcode;
-        if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) return;
-        transfers.push_back({.address = entry.addr,
-                             .count = entry.len,
-                             .is_vectored = is_vectored,
-                             .offset = entry.off,
-                             .flags = static_cast<uint32_t>(entry.rw_flags),
-                             .is_32_bit = is_32_bit,
-                             .age = age,
-                             .is_in_drained_ring = is_drained});
-        if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
-      });
+  visit_submission_entries(thread_id, [&](const io_uring_sqe& entry, uint32_t index,
+                                          const RingState& ring) {
+    const bool is_vectored = entry.opcode == vectored_opcode;
+    if (!is_vectored && entry.opcode != plain_opcode && entry.opcode != fixed_opcode) return;
+    const uint64_t age = (ring.consumed_count - 1 - index) % ring.entry_count;
+    transfers.push_back({.address = entry.addr,
+                         .count = entry.len,
+                         .is_vectored = is_vectored,
+                         .offset = entry.off,
+                         .flags = static_cast<uint32_t>(entry.rw_flags),
+                         .is_32_bit = is_32_bit,
+                         .age = ring.is_idle ? age + UINT32_MAX : age,
+                         .is_in_drained_ring = ring.is_drained,
+                         .is_being_submitted = (index - ring.consumed_count) % ring.entry_count <
+                                               ring.submitted_count - ring.consumed_count,
+                         .is_in_only_busy_ring = ring.is_only_busy_ring});
+    if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
+  });
   return transfers;
 }
 

@@ -34,6 +34,10 @@ struct Transfer {
   // Its ring has as many completions as submissions. The completions of multishot requests count
   // too, so the entry can still be in progress.
   bool is_in_drained_ring = false;
+  // The call that submits it has not returned, so the program cannot have reused it.
+  bool is_being_submitted = false;
+  // All other rings of the process are drained.
+  bool is_in_only_busy_ring = false;
 };
 
 enum class TransferDirection { kRead, kWrite };

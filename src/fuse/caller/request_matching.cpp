@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "common/stripe_geometry.h"
@@ -92,16 +93,9 @@ std::optional<WriteMatch> match_transfers(pid_t thread_id, const std::vector<Tra
     WriteKind kind = get_transfer_kind(transfer, write);
     // An overwrite with the same bytes, or an append at a size that the mount has not recorded.
     if (kind == WriteKind::kAppend && !may_be_append(write)) kind = WriteKind::kAmbiguous;
-    if (!match) {
-      match = {.kind = kind,
-               .is_asynchronous = true,
-               .min_remaining_length = *length,
-               .transfer = transfer};
-    }
-    if (match->transfer &&
-        (!match->transfer->has_same_buffers(transfer) || get_position(transfer, write) != 0)) {
-      match->transfer.reset();
-    }
+    if (!match) match = {.kind = kind, .is_asynchronous = true, .min_remaining_length = *length};
+    if (get_position(transfer, write) == 0 && !transfer.is_in_drained_ring)
+      match->candidates.emplace_back(transfer, *length);
     match->min_remaining_length = std::min(match->min_remaining_length, *length);
     if (match->kind != kind) match->kind = WriteKind::kAmbiguous;
     match->call_length = std::max(match->call_length, length);
@@ -329,6 +323,31 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
   return check_ring_advances_offset(read);
 }
 
+// Returns the transfer from which the rest of a split write may be read. Equal bytes in the first
+// request do not prove that: the write's own entry can be gone, and another can start alike.
+std::optional<Transfer> select_own_transfer(const SystemCall& call, const TransferRequest& write,
+                                            std::vector<std::pair<Transfer, uint64_t>> candidates,
+                                            uint64_t max_length) {
+  const auto is_being_submitted = [](const auto& entry) { return entry.first.is_being_submitted; };
+  const bool is_submitter =
+      call.number != SystemCall::kRingWorker && std::ranges::any_of(candidates, is_being_submitted);
+  std::erase_if(candidates, [&](const auto& entry) {
+    return is_submitter ? !entry.first.is_being_submitted : entry.second != max_length;
+  });
+  if (candidates.empty() || candidates.front().second > kMaxWriteLength) return {};
+  const Transfer first = candidates.front().first;
+  // If a worker's entry is gone, the others of its ring are later ones. Such a write must replace
+  // exactly this one's range, so that its data may be stored early. A vector can be reused too.
+  const auto is_usable = [&](const auto& entry) {
+    const Transfer& transfer = entry.first;
+    return transfer.has_same_buffers(first) &&
+           (is_submitter ||
+            (transfer.is_in_only_busy_ring && transfer.descriptor && !transfer.is_vectored &&
+             transfer.offset != Transfer::kFileOffset && !is_append_transfer(transfer, write)));
+  };
+  return std::ranges::all_of(candidates, is_usable) ? std::optional(first) : std::nullopt;
+}
+
 std::optional<CallData> read_transfer_data(const SystemCall& call, const Transfer& transfer,
                                            const TransferRequest& write, uint64_t position) {
   const std::vector<iovec> buffers = read_buffer_list(call.thread_id, transfer);
@@ -447,16 +466,17 @@ Task<Result<CallData>> read_submitted_data(CallerInspector& inspector, SystemCal
                                            TransferRequest write, WriteMatch match) {
   const uint64_t length = write.data.size();
   // A worker often starts after its entry has been reused. Each of its writes must be counted.
+  uint64_t max_length = 0;
   if (call.number != SYS_io_submit)
-    match.is_complete |= co_await inspector.read_max_write_length(call.thread_id) == length;
-  if (match.is_complete || !may_have_next_part(write, UIO_MAXIOV) ||
-      (match.min_remaining_length == length && match.call_length == length)) {
+    max_length = co_await inspector.read_max_write_length(call.thread_id);
+  const auto is_whole = [&](const auto& candidate) { return candidate.second == length; };
+  if (match.is_complete || max_length == length || !may_have_next_part(write, UIO_MAXIOV) ||
+      (!match.candidates.empty() && std::ranges::all_of(match.candidates, is_whole))) {
     co_return CallData{write.data, length};
   }
-  // By then the program may also have reused its array of buffers.
-  if (match.transfer && match.min_remaining_length <= kMaxWriteLength &&
-      !(match.transfer->is_vectored && call.number == SystemCall::kRingWorker)) {
-    const auto reader = [=] { return read_transfer_data(call, *match.transfer, write, 0); };
+  if (const std::optional<Transfer> transfer =
+          select_own_transfer(call, write, match.candidates, max_length)) {
+    const auto reader = [=] { return read_transfer_data(call, *transfer, write, 0); };
     QFS_CO_ASSIGN_OR_RETURN(
         std::optional<CallData> data,
         co_await read_writer_memory<std::optional<CallData>>(inspector, call.thread_id, reader));

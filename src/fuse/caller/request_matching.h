@@ -59,8 +59,8 @@ struct WriteMatch {
   uint64_t min_remaining_length = 0;
   // It may come from an unreadable entry of io_uring with offset -1.
   bool may_use_file_offset = false;
-  // Present if all matching transfers start with the request, and have the same buffers.
-  std::optional<Transfer> transfer;
+  // The matching transfers that start with the request and may be unfinished, with their lengths.
+  std::vector<std::pair<Transfer, uint64_t>> candidates;
 };
 
 // Follows the descriptor's O_APPEND, unless `write` was submitted with RWF_APPEND or RWF_NOAPPEND.

@@ -102,7 +102,11 @@ def test_syncfs_reports_a_loss_once_per_descriptor(start_cluster, is_mapped):
 
 @requires_syncfs_request
 @pytest.mark.parametrize("is_killed", [False, True], ids=["running", "killed"])
-def test_buffering_mount_exits_when_it_closes_its_own_last_reference(shared_cluster, is_killed):
+# The fault depends on which thread exits last.
+@pytest.mark.parametrize("attempt", range(6))
+def test_buffering_mount_exits_when_it_closes_its_own_last_reference(
+    shared_cluster, is_killed, attempt
+):
     with add_mount(shared_cluster, "-o", "writeback") as (mount_point, pid):
         # The mount keeps a reference for 100 ms after the last close.
         with open_descriptor(mount_point / "last_reference", APPEND_FLAGS):

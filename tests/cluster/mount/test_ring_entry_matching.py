@@ -1,0 +1,127 @@
+"""Finished io_uring entries must not affect a later large write."""
+
+import ctypes
+import os
+import struct
+
+import pytest
+
+from history_checker import system_calls
+from mount_support import join_processes, open_descriptor, start_process
+from test_system_calls import requires_io_uring
+
+MIB = 1 << 20
+IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
+
+pytestmark = [requires_io_uring, pytest.mark.skipif(
+    not system_calls.has_waiting_asynchronous_io(), reason="the mount needs FUSE_ASYNC_DIO")]
+
+
+def submit_write(ring, descriptor, buffer, length, offset, opcode=IORING_OP_WRITE):
+    ring.submit_entry(struct.pack("B3xiqQII32x", opcode, descriptor, offset,
+                                  ctypes.addressof(buffer), length, 0))
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
+@pytest.mark.parametrize("lengths", [(2, 2, 2), (2, 3, 4), (4, 3, 2)], ids=str)
+def test_frames_of_different_lengths_share_one_buffer(shared_directories, lengths, flags):
+    def write_frames():
+        ring, buffer = system_calls._Ring(32), ctypes.create_string_buffer(4 * MIB)
+        for index, length in enumerate(lengths):
+            buffer.raw = os.urandom(4 * MIB)
+            with open_descriptor(shared_directories[0] / f"frame{index}",
+                                 os.O_WRONLY | os.O_CREAT | flags) as descriptor:
+                submit_write(ring, descriptor, buffer, length * MIB, 0)
+                assert ring.wait_for_result() == length * MIB
+
+    join_processes(start_process(write_frames))
+
+
+def test_last_direct_append_of_a_stream_is_shorter(shared_directories):
+    def append_blocks():
+        ring, buffer = system_calls._Ring(32), ctypes.create_string_buffer(4 * MIB)
+        with open_descriptor(shared_directories[0] / "file",
+                             os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT) as descriptor:
+            for length in (4 * MIB, 4 * MIB, 2 * MIB):
+                buffer.raw = os.urandom(4 * MIB)
+                submit_write(ring, descriptor, buffer, length, 0)
+                assert ring.wait_for_result() == length
+
+    join_processes(start_process(append_blocks))
+
+
+def test_large_vector_with_o_direct_is_written(shared_directories):
+    def write_vector():
+        ring, buffer = system_calls._Ring(32), ctypes.create_string_buffer(os.urandom(2 * MIB))
+        vector = (ctypes.c_size_t * 2)(ctypes.addressof(buffer), 2 * MIB)
+        with open_descriptor(shared_directories[0] / "file",
+                             os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor:
+            submit_write(ring, descriptor, vector, 1, 0, IORING_OP_WRITEV)
+            assert ring.wait_for_result() == 2 * MIB
+
+    join_processes(start_process(write_vector))
+
+
+@pytest.mark.parametrize("has_finished_entry", [False, True])
+def test_write_changes_no_byte_beyond_its_length(shared_directories, has_finished_entry):
+    paths = [directory / "file" for directory in shared_directories]
+
+    def write_prefix():
+        first_ring, second_ring = system_calls._Ring(32), system_calls._Ring(1)
+        buffer = ctypes.create_string_buffer(b"a" * 4 * MIB)
+        with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
+            if has_finished_entry:
+                submit_write(first_ring, descriptor, buffer, 4 * MIB, 0)
+                assert first_ring.wait_for_result() == 4 * MIB
+            paths[1].write_bytes(b"b" * 4 * MIB)
+            submit_write(second_ring, descriptor, buffer, 2 * MIB, 0)
+            # IORING_OP_NOP reuses the entry, which the kernel has consumed.
+            second_ring.submit_entry(bytes(64))
+            while not second_ring.has_completion():
+                os.sched_yield()
+
+    join_processes(start_process(write_prefix))
+    assert paths[1].read_bytes()[2 * MIB:].count(b"b") == 2 * MIB
+
+
+@pytest.mark.parametrize("has_common_prefix", [False, True])
+@pytest.mark.parametrize("target", ["registered_files", "append"])
+def test_write_does_not_store_the_buffer_of_a_later_entry(shared_directories, target,
+                                                          has_common_prefix):
+    """Two frames start with 1 MiB of zeros. The second write reuses the entry of the first."""
+    frames = [(bytes(MIB) if has_common_prefix else os.urandom(MIB)) + os.urandom(MIB)
+              for _ in range(2)]
+    is_append = target == "append"
+    names = ["first", "first" if is_append else "second"]
+
+    def write_frames():
+        ring = system_calls._Ring(1)
+        descriptors = [os.open(shared_directories[0] / name,
+                               os.O_WRONLY | os.O_CREAT | (os.O_APPEND if is_append else 0))
+                       for name in names]
+        table = (ctypes.c_int * 2)(*descriptors)
+        # io_uring_register(2) with IORING_REGISTER_FILES.
+        system_calls._call_kernel(427, ring._descriptor, 2, ctypes.addressof(table), 2)
+        buffers = [ctypes.create_string_buffer(frame) for frame in frames]
+        for index, buffer in enumerate(buffers):
+            # The flag 1 is IOSQE_FIXED_FILE.
+            ring.submit_entry(struct.pack(
+                "BB2xiqQIIQ24x", IORING_OP_WRITE, not is_append,
+                descriptors[index] if is_append else index, 0, ctypes.addressof(buffer), 2 * MIB,
+                0, index))
+        system_calls._call_kernel(426, ring._descriptor, 0, 2, 1, 0, 0)
+        results = dict(struct.unpack_from("Qi", ring._rings, ring._completions_offset + 16 * index)
+                       for index in range(2))
+        data = (shared_directories[1] / "first").read_bytes()[:2 * MIB]
+        assert results[0] < 0 or data == frames[0], \
+            f"results={results}, and the first write stored frame {frames.index(data)}"
+
+    join_processes(start_process(write_frames))
+
+
+def test_aio_batch_of_appends_with_a_common_prefix_is_stored(shared_directories):
+    frames = [bytes(MIB) + os.urandom(MIB) for _ in range(2)]
+    with open_descriptor(shared_directories[0] / "file",
+                         os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+        writes = [(frame, 0, 0) for frame in frames]
+        assert system_calls.submit_aio_writes(descriptor, writes) == [2 * MIB] * 2
