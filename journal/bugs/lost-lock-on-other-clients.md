@@ -11,6 +11,8 @@ By reading, the commonest case was a third: the mount crashes, is started again,
 It applies the mount's own rule of ancestry, and renews the locks at their partition with the other client's id. A mount that has ended holds no lock on its directory, so its locks count as lost while their files are open.
 A process that has locked one of those files again, through another mount, acts as the next holder, and none of the first mount's locks fence it elsewhere.
 The first version excepted only that file, which failed a script that plays both holders of three locks.
+A model testing it found two gaps, which `test_foreign_lock_attribution.py` covers. Opening a file that a sibling had locked counted as locking it again; now the new lock's process must be the caller or an ancestor.
+And after a mount's end, a library did not count a holder whose descriptors it cannot read. It now does, so that holder's jobs stay fenced there until it exits or a new mount removes the record.
 
 | Option | Why not |
 |---|---|

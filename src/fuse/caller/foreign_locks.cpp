@@ -10,39 +10,44 @@
 namespace quorumfs {
 namespace {
 
-// If several mounts have a lock on one file, that of the nearest process counts, and then the
-// newest. A process that has locked the file again acts as its next holder, so none of the earlier
-// mount's locks count.
+// Returns whether the process, or an ancestor no further than the holder of `lock`, has locked that
+// file again through another mount. It then acts as the next holder.
+bool is_locked_again(const ExclusiveLock& lock, size_t distance, uint64_t client_id,
+                     const std::vector<MountLocks>& mounts, const std::vector<pid_t>& ancestry) {
+  const auto find_holder = [&](const ExclusiveLock& other) -> size_t {
+    return std::ranges::find(ancestry, static_cast<pid_t>(other.process_id)) - ancestry.begin();
+  };
+  if (find_holder(lock) < ancestry.size()) distance = find_holder(lock);
+  const auto is_next_lock = [&](const ExclusiveLock& other) {
+    return other.inode_id == lock.inode_id && other.request_time > lock.request_time &&
+           find_holder(other) < ancestry.size() && find_holder(other) <= distance;
+  };
+  return std::ranges::any_of(mounts, [&](const MountLocks& mount) {
+    return mount.client_id != client_id && std::ranges::any_of(mount.locks, is_next_lock);
+  });
+}
+
 std::vector<MountLocks> find_foreign_locks(uint64_t cluster_id, uint64_t own_client_id,
                                            pid_t thread_id, uint32_t session_id) {
-  std::vector<MountLocks> mounts = read_lock_records(cluster_id, session_id);
-  // The distance, the negated request time, and the client id.
-  std::map<InodeId, std::set<std::tuple<size_t, Duration, uint64_t>>> candidates;
-  for (const MountLocks& mount : mounts) {
+  const std::vector<MountLocks> mounts = read_lock_records(cluster_id, session_id);
+  const std::vector<pid_t> ancestry = read_ancestry(thread_id, static_cast<pid_t>(session_id));
+  std::vector<MountLocks> related_mounts;
+  for (MountLocks mount : mounts) {
+    if (mount.client_id == own_client_id) continue;
     std::map<InodeId, LockHolders> holders;
     for (const ExclusiveLock& lock : mount.locks) holders[lock.inode_id].add_lock(lock);
-    for (const auto& [inode_id, distance] :
-         list_related_inodes(thread_id, static_cast<pid_t>(session_id), holders,
-                             mount.device_number, mount.is_mount_running)) {
-      candidates[inode_id].emplace(distance, -holders.at(inode_id).request_time.time_since_epoch(),
-                                   mount.client_id);
-    }
+    const std::map<InodeId, size_t> distances =
+        list_related_inodes(thread_id, static_cast<pid_t>(session_id), holders, mount.device_number,
+                            mount.is_mount_running);
+    std::erase_if(mount.locks,
+                  [&](const ExclusiveLock& lock) { return !distances.contains(lock.inode_id); });
+    const auto is_replaced = [&](const ExclusiveLock& lock) {
+      return is_locked_again(lock, distances.at(lock.inode_id), mount.client_id, mounts, ancestry);
+    };
+    if (!mount.locks.empty() && std::ranges::none_of(mount.locks, is_replaced))
+      related_mounts.push_back(std::move(mount));
   }
-  std::set<uint64_t> ignored_client_ids{own_client_id};
-  for (const auto& [inode_id, locks] : candidates) {
-    for (auto lock = std::next(locks.begin()); lock != locks.end(); ++lock)
-      ignored_client_ids.insert(std::get<2>(*lock));
-  }
-  for (MountLocks& mount : mounts) {
-    std::erase_if(mount.locks, [&](const ExclusiveLock& lock) {
-      const auto found = candidates.find(lock.inode_id);
-      return found == candidates.end() || std::get<2>(*found->second.begin()) != mount.client_id;
-    });
-  }
-  std::erase_if(mounts, [&](const MountLocks& mount) {
-    return ignored_client_ids.contains(mount.client_id) || mount.locks.empty();
-  });
-  return mounts;
+  return related_mounts;
 }
 
 Task<Result<void>> verify_mounts(Client& client, const std::vector<MountLocks>& mounts,

@@ -39,19 +39,6 @@ bool is_adopted(pid_t process_id, pid_t parent_id) {
   return mark.process_id != 0 && mark.process_id != read_mark(parent_id).process_id;
 }
 
-// Returns the thread's process, followed by its ancestors in the session. Empty after an error.
-std::vector<pid_t> read_ancestry(pid_t thread_id, pid_t session_id) {
-  std::vector<pid_t> process_ids;
-  while (true) {
-    const std::string status = read_thread_file(thread_id, "status");
-    if (status.empty()) return {};
-    if (::getsid(thread_id) != session_id) return process_ids;
-    process_ids.push_back(static_cast<pid_t>(parse_field(status, "\nTgid:")));
-    thread_id = static_cast<pid_t>(parse_field(status, "\nPPid:"));
-    if (process_ids.back() == session_id || thread_id == 0) return process_ids;
-  }
-}
-
 // Returns an upper bound of the process's start time.
 TimePoint read_start_time(pid_t process_id) {
   constexpr int kStartTimeField = 22;
@@ -102,6 +89,18 @@ bool erase_open_inodes(pid_t process_id, std::optional<dev_t> device_number,
 
 }  // namespace
 
+std::vector<pid_t> read_ancestry(pid_t thread_id, pid_t session_id) {
+  std::vector<pid_t> process_ids;
+  while (true) {
+    const std::string status = read_thread_file(thread_id, "status");
+    if (status.empty()) return {};
+    if (::getsid(thread_id) != session_id) return process_ids;
+    process_ids.push_back(static_cast<pid_t>(parse_field(status, "\nTgid:")));
+    thread_id = static_cast<pid_t>(parse_field(status, "\nPPid:"));
+    if (process_ids.back() == session_id || thread_id == 0) return process_ids;
+  }
+}
+
 std::set<InodeId> list_unrelated_inodes(pid_t thread_id, pid_t session_id,
                                         const std::map<InodeId, LockHolders>& holders_by_inode) {
   const auto distances =
@@ -122,14 +121,15 @@ std::map<InodeId, size_t> list_related_inodes(
   std::set<InodeId> inode_ids;
   for (const auto& [inode_id, holders] : holders_by_inode) inode_ids.insert(inode_id);
   for (size_t distance = 0; distance < ancestry.size() && !inode_ids.empty(); ++distance) {
-    std::erase_if(inode_ids, [&](InodeId inode_id) {
-      return is_mount_running &&
-             holders_by_inode.at(inode_id).process_ids.contains(ancestry[distance]);
-    });
     const pid_t process_id = ancestry[distance];
+    const bool is_readable = erase_open_inodes(process_id, device_number, inode_ids);
+    std::erase_if(inode_ids, [&](InodeId inode_id) {
+      return (is_mount_running || !is_readable) &&
+             holders_by_inode.at(inode_id).process_ids.contains(process_id);
+    });
     // A library often cannot inspect its dispatcher, which has a mark if it has opened a lock.
-    is_inspected &= erase_open_inodes(process_id, device_number, inode_ids) ||
-                    (device_number && read_mark(process_id).process_id != process_id);
+    is_inspected &=
+        is_readable || (device_number && read_mark(process_id).process_id != process_id);
     for (const auto& [inode_id, holders] : holders_by_inode) {
       if (!inode_ids.contains(inode_id)) distances.try_emplace(inode_id, distance);
     }
