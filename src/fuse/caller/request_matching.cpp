@@ -166,7 +166,7 @@ bool is_splicing_call(const SystemCall& call) {
 std::optional<WriteMatch> match_synchronous_call(const SystemCall& call,
                                                  const TransferRequest& write) {
   Transfer transfer = get_synchronous_transfer(call);
-  const WriteMatch match{.kind = get_transfer_kind(transfer, write)};
+  WriteMatch match{.kind = get_transfer_kind(transfer, write)};
   const DescriptorState descriptor = read_descriptor_state(call.thread_id, call.arguments[0]);
   if (transfer.offset == Transfer::kFileOffset) transfer.offset = descriptor.offset;
   const bool is_identified =
@@ -245,7 +245,7 @@ Result<std::optional<WriteMatch>> match_ring_entries(const SystemCall& call,
     }
     return match;
   }
-  const auto match = match_transfers(thread_id, file_offset_transfers, write);
+  auto match = match_transfers(thread_id, file_offset_transfers, write);
   if (match) QFS_RETURN_IF_ERROR(check_ring_advances_offset(write));
   if (match || !call.is_running_io_uring()) return match;
   return match_transfers(thread_id, excluded_appends, write);

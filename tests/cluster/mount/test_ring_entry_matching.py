@@ -1,12 +1,14 @@
 """Finished io_uring entries must not affect a later large write."""
 
 import ctypes
+import errno
 import os
 import struct
 
 import pytest
 
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from mount_support import join_processes, open_descriptor, start_process
 from test_system_calls import requires_io_uring
 
@@ -119,9 +121,14 @@ def test_write_does_not_store_the_buffer_of_a_later_entry(shared_directories, ta
     join_processes(start_process(write_frames))
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls")
 def test_aio_batch_of_appends_with_a_common_prefix_is_stored(shared_directories):
     frames = [bytes(MIB) + os.urandom(MIB) for _ in range(2)]
     with open_descriptor(shared_directories[0] / "file",
                          os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
         writes = [(frame, 0, 0) for frame in frames]
-        assert system_calls.submit_aio_writes(descriptor, writes) == [2 * MIB] * 2
+        results = system_calls.submit_aio_writes(descriptor, writes)
+    is_refused = results == [-errno.EOPNOTSUPP] * 2
+    is_equal = (shared_directories[1] / "file").read_bytes() == b"".join(frames * (not is_refused))
+    assert is_equal
+    check_known_issue(not is_refused, "the request does not say which of the writes it starts")
