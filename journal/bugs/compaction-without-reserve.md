@@ -10,7 +10,7 @@ Found by a model testing stored data, as the lasting effect of [rewrites without
 
 | Risk | Answer |
 |---|---|
-| A concurrent check seals the freed ranges again, and a later backup reports them as lost | The discard runs at the start of the segment's check, and shrinks the seal first |
+| A concurrent check seals the freed ranges again, and a later backup reports them as lost | The discard and the shrinking of the seal run at the start of the segment's check |
 | A backup or a recovery needs the blocks | The conditions of a deletion: closed, no unconfirmed swap, no holder after the query of the references, and the lineage |
 | A reader with old extents restarts only if the whole segment is gone | The owner waits for the default timeout of a read. This also covers mounts of 0.6.0 |
 | A node of 0.6.0 lacks the request | The owner checks each node's version. The log and the stored formats are unchanged, so recovery needs no finalization |
@@ -27,8 +27,17 @@ Found by a model testing stored data, as the lasting effect of [rewrites without
 | Compaction onto a small node | Within 18 s |
 | Merging under a backup | Within 18 s of the backup's release. Until then, both copies are live data |
 
-**Remaining.** A sealed segment with an unfinished relocation is skipped, because its seal would retire the old location. A node that is dead during a discard, or misses it because the leader changes, keeps that garbage until the segment is deleted.
+**Regressions.** A model testing the first version found three.
+
+| Find | Fix |
+|---|---|
+| The seal shrank first. After a node's crash the segment was not sparse any more, so nothing repeated the discard, and that node stayed full | The seal shrinks last |
+| A mount reads extents of any age to merge a mapped page. Discarded blocks gave `unavailable`, so `msync` hung on a hard mount | For that reader, a range that five nodes lack counts as reclaimed |
+| A restore returned the old seal, and each later backup reported its ranges as lost | A check removes sealed ranges that no file, backup or node has |
+
+**Remaining.** A sealed segment with an unfinished relocation is skipped, because its seal would retire the old location. A node that is dead during a discard keeps that garbage until its fragment moves or the segment is deleted.
+A backup that starts during an unfinished discard reports those blocks as unavailable until its release.
 
 **Cost.** 12 s per round, only on a cluster that cannot compact. A fragment gets one range per run of live blocks. The file system must support `FALLOC_FL_PUNCH_HOLE`.
 
-**Tests.** `ExhaustedReserveTest`, `RepairThatFitsOnNoNodeIsReportedAndFinishesAfterADelete`, `test_deleted_data_is_freed_without_space_for_compaction`.
+**Tests.** `ExhaustedReserveTest`, `RepairThatFitsOnNoNodeIsReportedAndFinishesAfterADelete`, `test_exhausted_reserve.py`.

@@ -16,4 +16,4 @@ Found by a model testing the operator's procedures.
 
 **Cost.** With one complete replica, about eight needless copies.
 
-**Test.** `test_named_source_replaces_a_truncated_majority`.
+**Tests.** `test_named_source_replaces_a_truncated_majority`. `test_drains_replace_a_truncated_majority` is expected to fail.

@@ -102,7 +102,8 @@ Task<Result<Buffer>> Client::read_extents(std::vector<FileExtent> extents, Range
   std::vector<proto::Extent> messages;
   for (const FileExtent& extent : extents) extent.copy_to_proto(messages.emplace_back());
   return components_->data_path.read_data(std::move(messages), range.begin, range.get_length(),
-                                          components_->get_operation_deadline());
+                                          components_->get_operation_deadline(),
+                                          ReadMode::kOldExtents);
 }
 
 void Client::read_extents_ahead(std::vector<proto::Extent> extents) {

@@ -198,6 +198,7 @@ Task<Result<Buffer>> BatchRead::fetch_from_node(NodeHealth& node, int shard_inde
     co_return std::move(response->payload);
   }
   const ErrorCode code = response.error().code;
+  if (code == ErrorCode::kRangeMissing) missing_shards_.set(shard_index);
   const bool is_damage = code == ErrorCode::kRangeMissing || code == ErrorCode::kCorruption ||
                          code == ErrorCode::kIoError;
   (is_damage ? has_damaged_shard_ : has_transient_failure_) = true;
@@ -347,7 +348,8 @@ Failure BatchRead::describe_failure() const {
                       "segment {:016x}: no 10 shards give a valid checksum at fragment offset {}",
                       segment_id_, decoder_.get_all_ranges().begin()->begin);
   }
-  return make_error(ErrorCode::kUnavailable,
+  const bool is_missing = missing_shards_.count() > kParityShardCount;
+  return make_error(is_missing ? ErrorCode::kRangeMissing : ErrorCode::kUnavailable,
                     "segment {:016x}: fewer than 10 shards are readable at fragment offset {} ({})",
                     segment_id_, decoder_.get_all_ranges().begin()->begin,
                     last_error_ ? format_error(*last_error_) : "no response");

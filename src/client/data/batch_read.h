@@ -104,6 +104,8 @@ class BatchRead {
   uint32_t arrived_sources_ = 0;
   uint32_t tried_sources_ = 0;
   int pending_request_count_ = 0;
+  // Those of which a node has answered that it lacks the ranges.
+  ShardSet missing_shards_;
   bool has_decoded_ = false;
   bool has_ended_early_ = false;
   bool has_damaged_shard_ = false;

@@ -140,8 +140,13 @@ Task<Result<Buffer>> DataPath::read_data(std::vector<proto::Extent> extents, uin
                          file_offset, kMaxWriteLength);
   }
   QFS_CO_ASSIGN_OR_RETURN(auto slices, plan_read(extents, {file_offset, file_offset + length}));
-  co_return co_await components_->cache.read_slices(std::move(slices), length,
-                                                    mode == ReadMode::kCached, deadline);
+  Result<Buffer> data = co_await components_->cache.read_slices(
+      std::move(slices), length, mode != ReadMode::kUncached, deadline);
+  if (has_error(data, ErrorCode::kRangeMissing)) {
+    data.error().code =
+        mode == ReadMode::kOldExtents ? ErrorCode::kSegmentReclaimed : ErrorCode::kUnavailable;
+  }
+  co_return data;
 }
 
 Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {

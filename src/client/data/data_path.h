@@ -20,7 +20,13 @@ enum class WriteMode {
   kCompaction,
 };
 
-enum class ReadMode { kCached, kUncached };
+enum class ReadMode {
+  kCached,
+  kUncached,
+  // Like kCached, for extents that no file may refer to any more. Blocks that a full cluster has
+  // discarded then give kSegmentReclaimed too.
+  kOldExtents,
+};
 
 // Stores bytes in erasure-coded segments and reads them back. It knows nothing about files.
 // The constructor's arguments must outlive it, and it must outlive its tasks. Any task may be

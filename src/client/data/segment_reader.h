@@ -14,7 +14,7 @@ class SegmentReader {
   SegmentReader(DataPathContext& context, NodeHealthTable& health, LayoutCache& layouts);
 
   // Writes each slice to `output` at its output_offset.
-  // Errors: kSegmentReclaimed, kUnavailable, kCorruption.
+  // Errors: kSegmentReclaimed, kRangeMissing (on five nodes or more), kUnavailable, kCorruption.
   Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output, Deadline deadline);
 
  private:

@@ -52,7 +52,6 @@ Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context,
 
 Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
                                   RangeSet blocks) {
-  QFS_CO_RETURN_IF_ERROR(co_await shrink_sealed_ranges(context, record, blocks));
   const proto::SegmentLayout& layout = record.layout();
   const auto send_request = [&](size_t index) -> Task<Result<void>> {
     const proto::FragmentLocation& location = layout.locations(static_cast<int>(index));
@@ -67,7 +66,10 @@ Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRe
         *peer, kDiscardBlocks, request, context.runtime.get_time() + kDiscardTimeout));
     co_return {};
   };
-  co_return co_await run_until_error(layout.locations_size(), kMaxLocationCount, send_request);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await run_until_error(layout.locations_size(), kMaxLocationCount, send_request));
+  // Until then the segment is sparse, so any leader repeats an unfinished discard.
+  co_return co_await shrink_sealed_ranges(context, record, blocks);
 }
 
 }  // namespace quorumfs

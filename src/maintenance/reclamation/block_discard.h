@@ -15,7 +15,7 @@ bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord
 // reference. Errors: those of the reference queries.
 Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context, SegmentId segment_id);
 
-// Removes `blocks` from the sealed ranges, and then from all locations. No backup may hold the
+// Removes `blocks` from all locations, and then from the sealed ranges. No backup may hold the
 // segment, and no check of it may run meanwhile. Errors: those of the proposal and the calls.
 Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
                                   RangeSet blocks);

@@ -402,7 +402,10 @@ Task<Result<void>> SegmentMonitor::discard_requested_blocks(SegmentId segment_id
   QFS_CO_ASSIGN_OR_RETURN(RangeSet blocks, co_await list_unreferenced_blocks(context_, segment_id));
   blocks = blocks.get_intersection(requested_blocks);
   const std::optional<proto::SegmentRecord> record = context_.table.find_segment(segment_id);
-  if (record && !blocks.empty() && can_discard_blocks(context_, *record)) {
+  if (record && !blocks.empty()) {
+    if (!can_discard_blocks(context_, *record))
+      co_return make_error(ErrorCode::kUnavailable,
+                           "a node is down, or a relocation is unfinished");
     // A backup that starts after the query of the references cannot refer to `blocks`.
     QFS_CO_ASSIGN_OR_RETURN(
         const bool is_retained,
@@ -621,7 +624,13 @@ Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
                                         const SegmentAssessment& assessment) {
   const RangeSet sealed_ranges = RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet());
   RangeSet ranges = assessment.recoverable_ranges;
-  ranges.add(sealed_ranges);
+  // In a complete segment, no file or backup refers to a sealed range that is on no node. An
+  // interrupted discard leaves such ranges, and so does a rollback across one.
+  const bool may_shrink = is_complete(assessment) && !record.is_retained() &&
+                          !context_.table.get_header().has_stale_locations();
+  ranges.add(may_shrink ? sealed_ranges.get_intersection(
+                              assessment.snapshot->get_ranges_with_possible_shards(1))
+                        : sealed_ranges);
   if (!is_segment_pending(record) && ranges == sealed_ranges) co_return;
   const SegmentId segment_id = record.layout().segment_id();
   proto::SegmentUpdate update = make_segment_update(segment_id);

@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from test_truncated_replicas import FILE_COUNT, erase_last_rows, wait_for_comparison
 
 
@@ -9,9 +10,9 @@ def get_partition(cluster):
     return cluster.get_report("status")["partitions"][0]
 
 
-@pytest.mark.parametrize("truncated_count", [6, 8])
-def test_named_source_replaces_a_truncated_majority(start_cluster, tmp_path, truncated_count):
-    cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
+def start_with_truncated_leader(start_cluster, tmp_path, node_count, truncated_count):
+    """Returns the cluster, the names of the truncated replicas' nodes, and that of another."""
+    cluster = start_cluster(node_count=node_count, mount_count=0, arguments=["--partitions", 1])
     (tmp_path / "tree").mkdir()
     for index in range(FILE_COUNT):
         (tmp_path / f"tree/frame-{index}").write_text(str(index))
@@ -33,9 +34,29 @@ def test_named_source_replaces_a_truncated_majority(start_cluster, tmp_path, tru
         cluster.start()
         wait_for_comparison(cluster)
     assert "none is replaced" in wait_for_comparison(cluster).stdout
+    return cluster, names, partition["leader"]
 
+
+@pytest.mark.parametrize("truncated_count", [6, 8])
+def test_named_source_replaces_a_truncated_majority(start_cluster, tmp_path, truncated_count):
+    cluster, names, source = start_with_truncated_leader(
+        start_cluster, tmp_path, 14, truncated_count)
     arguments = ["admin", "verify-replicas", "--replace", "--source"]
     assert "none is replaced" in cluster.run_command(*arguments, names[0], check=False).stdout
-    cluster.run_command(*arguments, partition["leader"])
+    cluster.run_command(*arguments, source)
     assert wait_for_comparison(cluster).returncode == 0
     assert len(cluster.run_command("ls", "/tree").stdout.split()) == FILE_COUNT
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new member copies a truncated leader")
+def test_drains_replace_a_truncated_majority(start_cluster, tmp_path):
+    cluster, names, _ = start_with_truncated_leader(start_cluster, tmp_path, 20, 6)
+    while names:
+        leader = get_partition(cluster)["leader"]
+        name = leader if leader in names else names[0]
+        names.remove(name)
+        cluster.run_command("admin", "drain", name, "--timeout", 60)
+    result = wait_for_comparison(cluster)
+    entry_count = len(cluster.run_command("ls", "/tree").stdout.split())
+    check_known_issue(result.returncode == 0 and entry_count == FILE_COUNT,
+                      f"/tree has {entry_count} of {FILE_COUNT} entries: {result.stdout}")

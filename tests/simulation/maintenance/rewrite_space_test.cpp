@@ -3,6 +3,7 @@
 
 #include "cluster/placement.h"
 #include "protocol/controller_methods.h"
+#include "protocol/file_extent.h"
 #include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 
@@ -193,6 +194,35 @@ TEST_F(ExhaustedReserveTest, GarbageIsFreedWhileANodeIsDead) {
   start_nodes({kMetadataNodeCount + 5});
   simulator_.run_for(30s);
   expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, DiscardThatANodeMissesIsRepeatedByTheNextLeader) {
+  fill_cluster(256 << 10, /*free_percent=*/0);
+  const PartitionId owner = get_segment_owner(get_inspection("1").extents.at(0).segment_id());
+  const int leader_index = get_leader_index(owner);
+  remove_file("0");
+  simulator_.block_link(fmt::format("node.{}", leader_index),
+                        fmt::format("node.{}", kMetadataNodeCount));
+  std::ignore = run_reclamation();
+  ASSERT_LT(get_stored_bytes(), stored_bytes_ * 9 / 10);
+  crash_nodes({leader_index});
+  simulator_.unblock_all_links();
+  start_nodes({leader_index});
+  simulator_.run_for(30s);
+  expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, OldExtentsOfDiscardedBlocksCountAsReclaimed) {
+  fill_cluster(256 << 10, /*free_percent=*/0);
+  const FileExtent extent = FileExtent::from_proto(get_inspection("0").extents.at(1));
+  remove_file("0");
+  // The segment stays, because four more nodes have no space for a copy.
+  for (int i = 1; i < 5; ++i) cluster_->get_host(kMetadataNodeCount + i).get_disk().set_capacity(0);
+  std::ignore = run_reclamation();
+  ASSERT_EQ(get_metric("compaction_written_bytes_total"), 0);
+  EXPECT_TRUE(
+      is_error(run_as_administrator(administrator_->read_extents({extent}, extent.get_range())),
+               ErrorCode::kSegmentReclaimed));
 }
 
 TEST_F(ExhaustedReserveTest, DataOfABackupIsFreedOnlyAfterItsRelease) {
