@@ -47,8 +47,12 @@ def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
     wait_until(lambda: [node["state"] for node in cluster.get_report("status")["nodes"]]
                .count(state) == 2)
 
-    elapsed_seconds = time.monotonic() - kill_time
-    backfill = cluster.get_report("status")["backfill"]
+    # A partition that is changing its leader reports nothing.
+    backfill = {"is_redundancy_known": False}
+    while not backfill["is_redundancy_known"]:
+        elapsed_seconds = time.monotonic() - kill_time
+        assert elapsed_seconds < 60
+        backfill = cluster.get_report("status")["backfill"]
     assert backfill["repair_bytes"] == pytest.approx(lost_bytes, rel=0.1)
     assert 0 < backfill["repair_segment_count"] <= backfill["segment_count"]
     assert (elapsed_seconds - 1 < backfill["oldest_repair_age_seconds"]

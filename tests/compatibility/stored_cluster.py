@@ -34,6 +34,8 @@ def describe_tree(cluster):
             name: getattr(status, f"st_{name}")
             for name in ["ino", "mode", "nlink", "uid", "gid", "size", "mtime_ns"]
         }
+        # The bits above the stored inode id are the generation of a rewritten file.
+        entry["ino"] %= 1 << 60
         if stat.S_ISDIR(status.st_mode):
             # A mount does not show the stored entry count.
             entry["size"] = cluster.get_report("stat", f"/{path.relative_to(root)}")["size"]
