@@ -46,6 +46,13 @@ Each logged failure was a part of a frame with 9 to 11 durable shards and no fai
 
 **Fix.** A part whose nodes are only busy after 1 s waits for them until 1.75 s, and the commit of the parts gets its own timeout. Silent nodes still fail it after 1 s.
 
+Five runs alternated with 0.5.0 on 8 CPUs. The host took 29 to 40% of their time during each burst.
+
+| Version | Jobs with an error | Longest write, s | Steal time, % |
+|---|---|---|---|
+| 0.5.0 | 9, 4, 39, 19, 51 | 2.0, 2.4, 2.5, 1.7, 2.1 | 29, 39, 40, 31, 38 |
+| With this fix | 0, 2, 0, 0, 0 | 2.3, 3.1, 2.1, 2.2, 2.2 | 35, 40, 33, 30, 32 |
+
 **Rejected.** A part could also use the time that the earlier ones have left. But hung disks look like busy nodes, so the refusal would exceed 2 s.
 
 **Cost.** On a starved machine, a write of over 1 MiB on a mount now succeeds late where it was refused sooner. The bound for N parts is 1.75 s x N + 1.9 s instead of 1 s x N + 0.9 s.

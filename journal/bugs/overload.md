@@ -94,6 +94,16 @@ With all fixes, on the same 12 shared cores at load averages of 60 to 200, one r
 | `overload_kill_2` | 9. A complete run at a low priority: 793; `starvation` | The generator's set-up was late |
 | `overload_pause_2` | 419; `deadline`, `availability`, `starvation`. The host stalled, and the terms rose to 20 | 1; `starvation` |
 
+Two later runs of the four scenarios used 16 CPUs of a virtual machine. Builds at idle priority shared those of the nodes.
+
+| Seed | Steal time | Unknown outcomes of the generator | Starved clients | Longest write |
+|---|---|---|---|---|
+| 7101 | 31% | 198, of which 196 within 2 s of `overload_pause_2` | 3, for 4.9 to 8.5 s | 1.92 s |
+| 7102 | 8% | 131, of which 129 within 2 s of `overload_pause_2` | 5, for up to 10.1 s | 1.93 s |
+
+Four of those starvations were traced. In three, the client attempted at most two writes: its threads waited for lookups of 2 to 3 s, and for creations and renames of up to 8.5 s, which have the lowest weight.
+In the fourth, a circuit breaker refused writes for 1 s after the pause, and the write window then refused three in a row. No fix was tried. A higher weight for the first lookup of a light client is left to try.
+
 ## Seeds and the commit weight
 
 Any change of the code shifts the simulations' random stream, and so acts like another seed. Seeds 5 to 7, in 189 runs, broke these:

@@ -18,6 +18,8 @@ A hedge is costly for a read within one shard: it requests 14 times its bytes. A
 | The limit starts at 1 MiB instead of 4 | 1.4 | 2.4 |
 | No hedge while only earlier requests are being answered, for up to 2 s | 1.3 | 1.6 |
 
+On real processes at 100 Mbit/s, the readers then received 24 Mbit/s and no error, in one run. Why that is less than in the simulation is unknown.
+
 **Cost.** A new client's read-ahead doubles from 1 MiB in each round trip. It stays small where the disks need over 250 ms. Where reads usually take over 50 ms, a hedge can start up to 2 s later.
 
 **What remains.** At 10 Mbit/s, the hedges of the first four reads alone fill the link for 6 s, before anything is known about it. Reads then give `EIO`.

@@ -12,11 +12,11 @@
 
 **Cost.** Beside a waiting write, the attribute change gives `ETIMEDOUT`, and the page fault can give `SIGBUS`, after 1.5 s.
 
-**Truncations and allocations.** A cancelled mutation could start until its deadline of 10 s, and so follow another client's later change. That also held for the cancelled `fchmod`.
+**Truncations, allocations, links, unlinks and renames.** A cancelled mutation could start until its deadline of 10 s, and so follow another client's later change. That also held for the cancelled `fchmod`.
 On a file with writers, `ChangeInterrupter` therefore sends these changes in attempts of 1.5 s, and a waiting write ends them at the end of one. Without such a write they are repeated for 10 s.
 Giving every truncation the deadline of a write was rejected, because an open with `O_TRUNC` would fail in each short outage. In an overload, each attempt joins the leader's queue again.
 
-**What remains.** Links, unlinks and renames can be transactions, which need longer attempts. A cancelled page write would lose stores. `copy_file_range` holds its target's lock while it reads, and a read has 10 s;
+**What remains.** A cancelled page write would lose stores. `copy_file_range` holds its target's lock while it reads, and a read has 10 s;
 a shorter timeout would fail `cp` on a slow link.
 
-**Tests.** `InterruptedTruncationDoesNotFollowAnotherClientsWrite`, `InterruptibleTruncationOutlastsAnOutage`, and `test_write_is_refused_in_time_behind_other_calls` in `tests/cluster/mount/test_blocked_writes.py`.
+**Tests.** `InterruptedTruncationDoesNotFollowAnotherClientsWrite`, `InterruptibleTruncationOutlastsAnOutage`, `test_write_is_refused_in_time_behind_changes_of_its_names`, and `test_write_is_refused_in_time_behind_other_calls` in `tests/cluster/mount/test_blocked_writes.py`.

@@ -55,11 +55,11 @@ std::shared_ptr<ChangeInterrupter> MetadataSession::make_changes_interruptible(
 std::shared_ptr<ChangeInterrupter> MetadataSession::find_interrupter(
     const proto::MutationRequest& request) const {
   if (!request.has_set_attributes() && !request.has_allocate_range() &&
-      !request.has_set_extended_attribute()) {
+      !request.has_set_extended_attribute() && !request.has_link_inode() &&
+      !request.has_remove_entry() && !request.has_rename_entry()) {
     return nullptr;
   }
-  const std::optional<FileHandle> handle = find_mutated_handle(request);
-  const auto found = handle ? interrupters_.find(handle->inode_id) : interrupters_.end();
+  const auto found = interrupters_.find(get_routing_inode(request));
   return found != interrupters_.end() ? found->second.lock() : nullptr;
 }
 

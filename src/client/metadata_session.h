@@ -36,7 +36,8 @@ class MetadataSession {
                                                       Deadline deadline,
                                                       GroupCallOptions options = {});
 
-  // While the result exists, it runs the new changes of the inode's size and attributes.
+  // While the result exists, it runs the new changes of the inode's size and attributes, and the
+  // links, removals and renames that it routes.
   std::shared_ptr<ChangeInterrupter> make_changes_interruptible(InodeId inode_id,
                                                                 Duration attempt_timeout);
 

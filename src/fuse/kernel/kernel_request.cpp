@@ -138,11 +138,12 @@ void KernelRequest::start_handler(Handler handler) {
     }
     return start_interruptible_handler(run_if_directory_is_available(std::move(handler)));
   }
-  const std::shared_ptr<MountNode> node = context_.nodes.find_node_by_id(node_id_);
-  if (const std::optional<KernelLock> lock =
-          find_cancellable_lock(context_.session.get_request_header());
-      lock && node && node->writer_count > 0 && !context_.options.is_hard) {
-    scope_.spawn(cancel_for_blocked_write(node, *lock));
+  const fuse_in_header& header = context_.session.get_request_header();
+  if (const std::optional<KernelLock> lock = find_cancellable_lock(header);
+      lock && !context_.options.is_hard) {
+    for (const std::shared_ptr<MountNode>& node : list_locked_nodes(context_, header)) {
+      if (node && node->writer_count > 0) scope_.spawn(cancel_for_blocked_write(node, *lock));
+    }
   }
   start_interruptible_handler(std::move(handler));
 }
@@ -155,13 +156,13 @@ void KernelRequest::start_interruptible_handler(Handler handler) {
 Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> node,
                                                    KernelLock lock) {
   // The kernel repeats a failed page read, and can get the page's lock again before the write.
-  const auto timeout = context_.recent_timeouts.find(node_id_);
+  const auto timeout = context_.recent_timeouts.find(node->node_id);
   const bool is_repetition =
       timeout != context_.recent_timeouts.end() && timeout->second.breaker.is_open(start_time_);
-  co_await wait_for_blocked_write(context_, std::move(node), lock,
+  co_await wait_for_blocked_write(context_, node, context_.nodes.get_inode_id(node_id_), lock,
                                   is_repetition ? 0s : get_blocking_timeout(context_));
   // The write has no time left for an attempt of its own.
-  open_breaker(std::nullopt);
+  open_breaker(node->node_id, std::nullopt);
   if (lock == KernelLock::kContents) co_return;
   is_blocking_write_ = true;
   runtime_.schedule(*this);
@@ -268,14 +269,14 @@ void KernelRequest::record_timeout() {
   const TimePoint now = runtime_.get_time();
   if (now - start_time_ < kMinTimeoutDuration || !may_hold_inode_lock(opcode_)) return;
   // No mutation waits for the lock of a snapshot's inode.
-  if (!is_snapshot_node(node_id_)) open_breaker(entry_);
+  if (!is_snapshot_node(node_id_)) open_breaker(node_id_, entry_);
 }
 
-void KernelRequest::open_breaker(std::optional<EntryKey> entry) {
+void KernelRequest::open_breaker(fuse_ino_t node_id, std::optional<EntryKey> entry) {
   const TimePoint now = runtime_.get_time();
   absl::erase_if(context_.recent_timeouts,
                  [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
-  MountContext::Timeout& timeout = context_.recent_timeouts[node_id_];
+  MountContext::Timeout& timeout = context_.recent_timeouts[node_id];
   timeout.thread_id = caller_.pid;
   timeout.entry = entry;
   timeout.breaker.record_failure(now);
@@ -286,7 +287,7 @@ KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler hand
       context_.client.get_attributes(context_.nodes.get_node(node_id_)->handle),
       start_time_ + kDirectoryProbeTimeout);
   if (!is_answered(attributes)) {
-    open_breaker(std::nullopt);
+    open_breaker(node_id_, std::nullopt);
     co_return make_error(
         ErrorCode::kUnavailable,
         "a lookup in the directory has just timed out, and its partition does not answer");
@@ -297,7 +298,7 @@ KernelRequest::Handler KernelRequest::run_if_directory_is_available(Handler hand
       context_.client.look_up_entry(context_.nodes.get_inode_id(node_id_), name_),
       runtime_.get_time() + kQueuedLookupTimeout);
   if (is_answered(found)) co_return co_await handler;
-  open_breaker(entry_);
+  open_breaker(node_id_, entry_);
   co_return make_error(ErrorCode::kUnavailable, "a second lookup in the directory has timed out");
 }
 

@@ -94,7 +94,7 @@ class KernelRequest final : private WorkItem {
   bool refuse_unauthorized_change();
   bool follows_timeout() const;
   void record_timeout();
-  void open_breaker(std::optional<EntryKey> entry);
+  void open_breaker(fuse_ino_t node_id, std::optional<EntryKey> entry);
   Handler run_if_directory_is_available(Handler handler);
   Task<void> run_handler(Handler handler);
   void run() override;

@@ -39,6 +39,10 @@ std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header) {
       if (!(reinterpret_cast<const fuse_open_in*>(&header + 1)->flags & O_TRUNC)) return {};
       return KernelLock::kContents;
     case FUSE_FALLOCATE:
+    case FUSE_LINK:
+    case FUSE_UNLINK:
+    case FUSE_RENAME:
+    case FUSE_RENAME2:
       return KernelLock::kContents;
     case FUSE_GETATTR:
       // That of lseek(2) names its descriptor.
@@ -53,18 +57,43 @@ std::optional<KernelLock> find_cancellable_lock(const fuse_in_header& header) {
   }
 }
 
+std::vector<std::shared_ptr<MountNode>> list_locked_nodes(MountContext& context,
+                                                          const fuse_in_header& header) {
+  const NodeTable& nodes = context.nodes;
+  const char* body = reinterpret_cast<const char*>(&header + 1);
+  switch (header.opcode) {
+    case FUSE_LINK:
+      return {nodes.find_node_by_id(reinterpret_cast<const fuse_link_in*>(body)->oldnodeid)};
+    case FUSE_UNLINK:
+      return {nodes.find_node_at_entry({header.nodeid, body})};
+    case FUSE_RENAME:
+    case FUSE_RENAME2: {
+      // Both structures begin with `newdir`, and the two names follow them.
+      const std::string_view old_name =
+          body + (header.opcode == FUSE_RENAME ? sizeof(fuse_rename_in) : sizeof(fuse_rename2_in));
+      const char* new_name = old_name.data() + old_name.size() + 1;
+      return {nodes.find_node_at_entry({header.nodeid, old_name}),
+              nodes.find_node_at_entry(
+                  {reinterpret_cast<const fuse_rename_in*>(body)->newdir, new_name})};
+    }
+    default:
+      return {nodes.find_node_by_id(header.nodeid)};
+  }
+}
+
 Duration get_blocking_timeout(const MountContext& context) {
   return context.client.get_write_timeout() * 3 / 4;
 }
 
 Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNode> node,
-                                  KernelLock lock, Duration min_duration) {
+                                  InodeId request_inode_id, KernelLock lock,
+                                  Duration min_duration) {
   Runtime& runtime = context.client.get_runtime();
   const TimePoint cancellation_time = runtime.get_time() + min_duration;
   std::shared_ptr<ChangeInterrupter> interrupter;
   if (lock != KernelLock::kPage) {
     interrupter = context.client.get_metadata_session().make_changes_interruptible(
-        node->handle.inode_id, get_blocking_timeout(context));
+        request_inode_id, get_blocking_timeout(context));
   }
   // The search precedes the end of a change's first attempt.
   co_await runtime.sleep_for(min_duration * 2 / 3);

@@ -8,6 +8,9 @@ import os
 import resource
 import time
 
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
 from mount_support import expect_errno, open_descriptor, start_process
 from test_mapping_limits import wait_for_request
 
@@ -51,3 +54,55 @@ def test_write_is_refused_in_time_behind_other_calls(start_cluster):
             with expect_errno(errno.EIO):
                 os.pwrite(writer, b"new", 0)
             assert time.monotonic() - start_time < MAX_WRITE_SECONDS, name
+
+
+def measure_blocked_write(stack, descriptor, call, *arguments):
+    """Return the seconds of a refused write while another process is in `call`."""
+    def make_call():
+        with contextlib.suppress(OSError):
+            call(*arguments)
+
+    process = start_process(make_call)
+    stack.callback(process.join, 60)
+    stack.callback(process.kill)
+    wait_for_request(process)
+    # The call's lookups precede the request that holds the lock.
+    time.sleep(0.5)
+    start_time = time.monotonic()
+    with pytest.raises(OSError) as refusal:
+        os.pwrite(descriptor, b"new", 0)
+    assert refusal.value.errno in (errno.EIO, errno.ETIMEDOUT)
+    return time.monotonic() - start_time
+
+
+@pytest.mark.parametrize("call, names", [
+    (os.unlink, ["file"]), (os.link, ["file", "link"]), (os.rename, ["file", "other"]),
+    (os.rename, ["other", "file"])])
+def test_write_is_refused_in_time_behind_changes_of_its_names(start_cluster, call, names):
+    cluster = start_cluster(node_count=14)
+    directory = cluster.mounts[0]
+    for name in ("file", "other"):
+        (directory / name).write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(open_descriptor(directory / "file", os.O_WRONLY))
+        # Lookups need no disk, so only the change waits.
+        for index in range(14):
+            cluster.run_command("fault", index, "--disk-delay-ms", 8000)
+            stack.callback(cluster.run_command, "fault", index, "--clear")
+        paths = [directory / name for name in names]
+        assert measure_blocked_write(stack, writer, call, *paths) < MAX_WRITE_SECONDS
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the copy's read has a timeout of 10 s")
+def test_write_is_refused_in_time_behind_a_copy(start_cluster):
+    cluster = start_cluster(node_count=14)
+    with contextlib.ExitStack() as stack:
+        descriptors = []
+        for name, flags in (("source", os.O_RDONLY), ("target", os.O_WRONLY)):
+            (path := cluster.mounts[0] / name).write_bytes(b"old")
+            descriptors.append(stack.enter_context(open_descriptor(path, flags)))
+        cluster.pause_nodes(range(14))
+        stack.callback(cluster.resume_nodes, range(14))
+        seconds = measure_blocked_write(stack, descriptors[1], os.copy_file_range, *descriptors, 3)
+    assert seconds < 30
+    check_known_issue(seconds < MAX_WRITE_SECONDS, f"the write took {seconds:.1f} s")

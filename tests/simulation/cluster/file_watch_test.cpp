@@ -4,6 +4,7 @@
 #include "client/lock_manager.h"
 #include "client/sessions/file_watcher.h"
 #include "metadata/sessions/watcher_recorder.h"
+#include "support/known_issue.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -539,6 +540,28 @@ TEST_F(FileWatchTest, WriteThatIsCommittedNearItsDeadlineAwaitsTheWatcher) {
   ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 5s));
   get_value(*result);
   EXPECT_EQ(observer->size, 10);
+}
+
+TEST_F(FileWatchTest, LateWriteBesideASilentWatcherHasADefiniteResult) {
+  WatchingClient& watching_client = add_client();
+  const auto observer = watch_file(watching_client, file);
+  Event commit_gate;
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(writer.get_runtime());
+  scope.spawn(detail::store_result(
+      writer.write_file(file, 9, Buffer::copy_from("x"), {.commit_gate = &commit_gate}), result));
+  simulator.run_for(50ms);
+  set_disks_hung(true);
+  run_task(writer, set_event(commit_gate));
+  simulator.run_for(1650ms);
+  auto& watching_host = static_cast<SimulatedHost&>(watching_client.client->get_runtime());
+  watching_host.set_paused(true);
+  set_disks_hung(false);
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 300ms));
+  watching_host.set_paused(false);
+  ASSERT_TRUE(*result || has_error(*result, ErrorCode::kOutcomeUnknown));
+  check_known_issue(result->has_value(), "a silent watcher leaves a late write unknown",
+                    is_ok(*result).message());
 }
 
 TEST_F(FileWatchTest, WatcherThatReachesTheLeaderThroughARelayIsAwaited) {

@@ -112,6 +112,7 @@ TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted) 
   for (int i = 0; i < 10; ++i) error_count += !cluster.write_data("data");
   EXPECT_LE(error_count, 1);
   EXPECT_EQ(cluster.directory.open_count, 4);
+  check_known_issue(error_count == 0, "the first write to a hung disk is refused", error_count);
 }
 
 TEST(StalledNodeTest, NodeThatIsAlsoSlowForProbesCausesNoSegmentsBeyondTheRateLimit) {
