@@ -16,6 +16,9 @@
 On a file with writers, `ChangeInterrupter` therefore sends these changes in attempts of 1.5 s, and a waiting write ends them at the end of one. Without such a write they are repeated for 10 s.
 Giving every truncation the deadline of a write was rejected, because an open with `O_TRUNC` would fail in each short outage. In an overload, each attempt joins the leader's queue again.
 
+A model testing that fix found that these changes failed after 10 s on disks of 1.7 s, where they had succeeded. The aborts of an unanswered attempt had short timeouts, and each added a log entry and a sync.
+An attempt now has one abort, which waits until the change's deadline. The simulation did not show this; `test_changes_of_an_open_file_succeed_on_disks_that_are_slower_than_an_attempt` does.
+
 **What remains.** A cancelled page write would lose stores. `copy_file_range` holds its target's lock while it reads, and a read has 10 s;
 a shorter timeout would fail `cp` on a slow link.
 

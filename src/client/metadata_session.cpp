@@ -166,10 +166,14 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   };
   // The abort can take any route to the leader, and gives a definite result in place of a lost one.
   std::optional<Result<proto::MutationResponse>> abort_result;
+  // A ChangeInterrupter's attempt has time for one long abort. Each repetition of an abort would be
+  // a log entry, which delays the result on slow disks.
+  const bool has_long_abort = !request.has_commit_write() && options.settlement_deadline > deadline;
+  const Deadline abort_deadline = has_long_abort ? options.settlement_deadline : deadline;
   TaskScope abort_scope(runtime_);
   Callback start_abort([&] {
-    abort_scope.spawn(
-        detail::store_result(send_abort(partition_id, sequence, epoch, deadline), abort_result));
+    abort_scope.spawn(detail::store_result(
+        send_abort(partition_id, sequence, epoch, abort_deadline), abort_result));
   });
   const TimePoint now = runtime_.get_time();
   runtime_.schedule_at(start_abort, deadline - std::min(kClientAbortMargin, (deadline - now) / 3));
@@ -183,6 +187,7 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_sequence(PartitionId
   options.repetition_method_id = kRepeatMutation.id;
   Result<proto::MutationResponse> result =
       co_await group_client_.call(partition_id, method, std::move(request), deadline, options);
+  if (has_long_abort && has_error(result, ErrorCode::kOutcomeUnknown)) co_await abort_scope.join();
   if (has_error(result, ErrorCode::kOutcomeUnknown) && abort_result && is_outcome(*abort_result)) {
     result = std::move(*abort_result);
   }

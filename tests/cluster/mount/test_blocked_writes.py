@@ -106,3 +106,17 @@ def test_write_is_refused_in_time_behind_a_copy(start_cluster):
         seconds = measure_blocked_write(stack, descriptors[1], os.copy_file_range, *descriptors, 3)
     assert seconds < 30
     check_known_issue(seconds < MAX_WRITE_SECONDS, f"the write took {seconds:.1f} s")
+
+
+def test_changes_of_an_open_file_succeed_on_disks_that_are_slower_than_an_attempt(start_cluster):
+    cluster = start_cluster(node_count=14)
+    (path := cluster.mounts[0] / "file").write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(open_descriptor(path, os.O_WRONLY))
+        for index in range(14):
+            cluster.run_command("fault", index, "--disk-delay-ms", 1700)
+            stack.callback(cluster.run_command, "fault", index, "--clear")
+        os.ftruncate(writer, 1)
+        os.fchmod(writer, 0o600)
+        os.posix_fallocate(writer, 0, 100)
+    assert path.stat().st_size == 100
