@@ -34,7 +34,7 @@ Refusing whenever both match was rejected: a program that falls back to explicit
 | A finished entry of another ring hid reused entries with offset -1, so writes overwrote each other and reads repeated for ever | The entries of a ring with as many completions as submissions prove no explicit offset while another ring is busy | `test_finished_entry_does_not_hide_a_reused_one_at_the_file_offset`, `test_finished_read_does_not_hide_a_reused_one_at_the_file_offset` |
 | A read of a registered file at offset -1 was not refused | Refuse it if such an entry has its length, no entry has its offset, and that offset is 0 or a descriptor's | `test_read_of_a_registered_file_at_the_file_offset_is_refused` |
 
-By reading, both rules can refuse a correct call. Completions of multishot requests can make a busy ring look drained. And a reused entry at offset 0 can have the length of a read from a registered socket.
+Both rules can refuse a correct call, which `test_read_whose_entry_is_reused_succeeds_beside_a_registered_socket` shows for the second. Neither applies [without `FUSE_ASYNC_DIO`](io-uring-file-offset.md). Completions of multishot requests can make a busy ring look drained. And a reused entry at offset 0 can have the length of a read from a registered socket.
 fio 3.33 had no error with three threads and `--rw=randrw` on files of 64 KiB: with libaio, and with io_uring with and without `--direct` and `--registerfiles`.
 
 **What stays open.** A program overwrites an entry with offset -1 by one with the same buffer and the file offset. Its request, rings and descriptors then equal those of an ordinary write at that explicit offset,

@@ -44,6 +44,8 @@ and stored the next append as an overwrite. That size now stays possible. And a 
 **Cost.** An AIO write at exactly a size that is just being replaced is refused, also a plain overwrite or one with `O_APPEND`. While a file is open for writing, each refresh of its size
 starts one more thread and briefly excludes writes.
 
-**What remains.** By reading: with 256 background requests in progress, the kernel can queue a write behind the barrier although it was submitted before.
+**What remains.** By reading: with all 4,096 background requests in progress, the kernel can queue a write behind the barrier although it was submitted before.
+`fuse_get_req` blocks at that limit, so the write must also race with the request that reaches it. A run did not reproduce it: with the limit lowered to 2 and three processes keeping it full, 1,055 `RWF_APPEND` writes beside `stat` calls and another mount's appends lost nothing in 30 s.
+[Without `FUSE_ASYNC_DIO`](io-uring-file-offset.md), no such write is a background request.
 
 **Tests.** `tests/cluster/test_asynchronous_io.py`.

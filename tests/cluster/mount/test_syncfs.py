@@ -61,6 +61,21 @@ def test_syncfs_reports_a_dropped_write_to_a_buffered_tree(shared_cluster, share
 
 
 @requires_syncfs_request
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the request names no descriptor")
+def test_syncfs_reports_a_write_to_a_deleted_file_once(shared_cluster, shared_directories):
+    with add_mount(shared_cluster, "-o", "writeback") as (root, _), \
+            open_descriptor(root, os.O_RDONLY) as directory:
+        writer = os.open(root / shared_directories[0].name / "file", APPEND_FLAGS)
+        (shared_directories[0] / "file").unlink()
+        os.write(writer, b"dropped")
+        results = [call_syncfs(directory) for _ in range(2)]
+        with expect_errno(errno.ESTALE):
+            os.close(writer)
+    assert results[0] == errno.ESTALE
+    check_known_issue(results[1] == 0, "the second call reported the same loss")
+
+
+@requires_syncfs_request
 def test_syncfs_waits_for_buffered_writes(start_cluster):
     cluster = start_cluster(node_count=14)
     for index in range(14):
