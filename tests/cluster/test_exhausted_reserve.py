@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import time
 
 from administration import find_node, run_node
 from local_cluster import wait_until
 
 NODE_COUNT = 14
 CAPACITY_BYTES = 1 << 30
+EXTENT_REMOVAL_SECONDS = 12
 
 
 def count_allocated_bytes(cluster):
@@ -15,13 +17,17 @@ def count_allocated_bytes(cluster):
                for path in cluster.directory.glob("node.*/**/fragments/*/*"))
 
 
-def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
+@contextlib.contextmanager
+def run_full_cluster(start_cluster):
+    """Yields the cluster, and the contents of its files by path, after a third is deleted."""
     cluster = start_cluster(node_count=NODE_COUNT, settings={
         "storage.capacity_bytes": CAPACITY_BYTES, "maintenance.compaction": False})
     contents = {cluster.mounts[0] / str(index): os.urandom(700_000) for index in range(30)}
     for path, data in contents.items():
         path.write_bytes(data)
     cluster.run_command("backfill", "wait")
+    # Seals the segments.
+    cluster.run_command("gc", "run")
     used_bytes = find_node(cluster, "node.0")["used_bytes"]
     cluster.kill_nodes(range(NODE_COUNT))
     with contextlib.ExitStack() as stack:
@@ -31,14 +37,31 @@ def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
             stack.enter_context(run_node(path))
         wait_until(lambda: cluster.run_command("backfill", "wait", check=False).returncode == 0)
         wait_until(lambda: all(node["is_full"] for node in cluster.get_report("status")["nodes"]))
-        allocated_bytes = count_allocated_bytes(cluster)
         for path in list(contents)[::3]:
             cluster.run_command("rm", f"/{path.name}")
             del contents[path]
-        cluster.run_command("gc", "run")
+        yield cluster, contents
 
-        assert count_allocated_bytes(cluster) < 0.75 * allocated_bytes
+
+def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
+    with run_full_cluster(start_cluster) as (cluster, contents):
+        cluster.run_command("gc", "run")
+        stored_bytes = 1.4 * sum(map(len, contents.values()))
+        assert count_allocated_bytes(cluster) < 1.15 * stored_bytes
         wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"] > 0)
         cluster.run_command("fsck")
         for path, data in contents.items():
             assert path.read_bytes() == data
+
+
+def test_restored_seal_of_freed_blocks_is_no_loss_of_a_later_backup(start_cluster, tmp_path):
+    with run_full_cluster(start_cluster) as (cluster, _):
+        time.sleep(EXTENT_REMOVAL_SECONDS)
+        cluster.run_command("admin", "backup", tmp_path / "sealed")
+        cluster.run_command("admin", "backup", "--release-all")
+        cluster.run_command("gc", "run")
+        cluster.run_command("admin", "restore", tmp_path / "sealed", "--yes", "--allow-expired")
+        cluster.run_command("backfill", "wait")
+        cluster.run_command("admin", "backup", tmp_path / "later")
+        cluster.run_command("backfill", "wait", "--timeout", 40)
+        cluster.run_command("fsck")
