@@ -75,3 +75,11 @@ The loss itself is a limit of FUSE. `fuse_file_mmap` drops the pinned page witho
 | Copy to the address in a ring entry that matches the request | By reading: finished entries look the same, so the mount would overwrite memory that the program has reused. AIO leaves no entry |
 | Fail the asynchronous reads that overlap a page write | By reading: that fails reads into private memory too. It also misses a page that is dropped between `fuse_get_user_pages` and the request |
 | Clear `FUSE_ASYNC_DIO`, so that the caller waits | [Built earlier](../decisions/mount-caller-rules.md): io_uring reads return wrong bytes |
+
+### Retrieving the page
+
+A prototype delayed each page write by 200 ms, and then took the page's contents from `FUSE_NOTIFY_RETRIEVE` instead of the request. `fuse_retrieve` takes no page lock, and the completion copies its data before it waits for that lock.
+The test passed in 3 of 3 runs, and failed with the same program without that step. **So this is no limit of FUSE if the source is on the same mount.**
+
+It was not finished, for lack of time. A fix has to replace the delay: a page write must wait until each earlier asynchronous read has been copied, although the thread that writes that reply is still blocked.
+It must not wait for a read that waits for an [early reply's](sendfile-of-dirty-pages.md) commit. A source on another file system stays unfixable, because the mount cannot know of that read.
