@@ -15,7 +15,7 @@
 | Requests of a read of 4,096 bytes that returns 100, below the kernel's size | 1 | 2 |
 
 A split write then arrives part by part, like a synchronous one. The mount reads the rest from its control block or entry, and commits all of it with the first request. If that entry is unreadable or ambiguous, it refuses the write.
-The same code serves calls without `O_DIRECT` up to 6.12, which ends the torn vector there, and admits large writes that were refused.
+The same code serves calls without `O_DIRECT` up to 6.12, which ends the torn vector there.
 
 Two faults of the plain change were found before it landed:
 
@@ -24,16 +24,12 @@ Two faults of the plain change were found before it landed:
 - io_uring continues a short read, as the table's last row shows, and would join two versions of the file. The mount fails that second request with `EINTR`, and the call returns the short count.
 
 **A wrong first version.** It read ahead from any entry that matched the first request. A model testing it showed that a later entry with the same first MiB stored its frame in place of another, and that a finished one of another ring stored 4 MiB for a write of 2.
-Finished entries of other lengths also caused refusals. The mount now reads ahead in two cases only:
+Finished entries of other lengths also caused refusals. 
+**A wrong second version.** It still read ahead for a worker if an entry had the length that the worker's counter showed. Another model found that a write to a local disk adds to that counter, so a finished entry stored 4 MiB for a write of 2. An entry that was prepared but never submitted was stored too.
 
-| Caller | Why the bytes are right |
-|---|---|
-| The submitting thread, as with `O_DIRECT` and AIO | Its entry is among the unconsumed ones, which the program cannot reuse. All that match must have the same buffers |
-| A worker, for one buffer at an explicit offset | The entry has the counted length and the file's descriptor, in the only busy ring. If it is not the write's own, it is a later write of exactly that range, whose data then appears early |
+The mount now reads ahead only for the submitting thread, as with `O_DIRECT` and AIO. Its entry is among the unconsumed ones, which the program cannot reuse, and all that match must have the same buffers.
 
-A worker's split append is refused, because no counter shows an entry that the program has prepared but not yet published.
-
-**Cost.** A thread has one request in progress, which made deep queues of small reads [30 times slower](../decisions/mount-caller-rules.md). `-o async_dio` restores the flag. Writes of over 64 MiB are refused, as are a worker's other split writes.
+**Cost.** A thread has one request in progress, which made deep queues of small reads [30 times slower](../decisions/mount-caller-rules.md). `-o async_dio` restores the flag. Writes of over 64 MiB are refused, as is every split write of a worker, which runs all io_uring writes without `O_DIRECT`.
 A mount without the flag cannot be taken over by 0.6.0.
 
 **Still open** with the flag: before 7.3, with `-o async_dio`, and after the takeover of a mount of 0.6.0. In 6.12.124, `fuse_direct_IO` does not advance `ki_pos` without the flag either, so `__io_read` would repeat every short read at the same offset.

@@ -28,3 +28,6 @@ That renewal keeps all locks of a paused mount in that partition, for as long as
 
 **Tests.** In `tests/cluster/mount/test_lost_locks.py`: `test_former_holder_is_fenced_on_another_client`, `test_holder_whose_mount_has_died_is_fenced_until_it_closes_the_file`, and two that guard against too wide a fence.
 `test_former_holder_is_fenced_in_a_container_with_its_own_run_directory` is expected to fail.
+
+**Still open.** A model testing that fix found that a shell stays fenced if `flock(1)` takes its new lock while the old descriptor is open, because the locking process has exited. It errs on the safe side, and no fix was tried.
+The test is `test_new_lock_of_a_shell_ends_its_fence`.

@@ -23,7 +23,6 @@ struct RingState {
   // It also has no submission in progress, whose entries do not yet count as consumed.
   bool is_drained = false;
   uint32_t submitted_count = 0;
-  bool is_only_busy_ring = false;
 };
 
 RingState read_ring_state(pid_t thread_id, uint64_t address) {
@@ -57,12 +56,9 @@ void visit_submission_entries(pid_t thread_id, Visit visit) {
     if (mapping.file_offset != IORING_OFF_SQ_RING) continue;
     rings_by_inode_id[mapping.inode_id] = read_ring_state(thread_id, mapping.begin);
   }
-  const auto busy_count = std::ranges::count_if(
-      rings_by_inode_id, [](const auto& entry) { return !entry.second.is_drained; });
   for (const SharedMapping& mapping : mappings) {
     if (mapping.file_offset != IORING_OFF_SQES) continue;
-    RingState& ring = rings_by_inode_id[mapping.inode_id];
-    ring.is_only_busy_ring = busy_count == 1 && !ring.is_drained;
+    const RingState& ring = rings_by_inode_id[mapping.inode_id];
     const size_t length = mapping.end - mapping.begin;
     const auto entries =
         read_array<io_uring_sqe>(thread_id, mapping.begin, length / sizeof(io_uring_sqe));
@@ -138,8 +134,7 @@ std::vector<Transfer> read_ring_transfers(pid_t thread_id, TransferDirection dir
                          .age = ring.is_idle ? age + UINT32_MAX : age,
                          .is_in_drained_ring = ring.is_drained,
                          .is_being_submitted = (index - ring.consumed_count) % ring.entry_count <
-                                               ring.submitted_count - ring.consumed_count,
-                         .is_in_only_busy_ring = ring.is_only_busy_ring});
+                                               ring.submitted_count - ring.consumed_count});
     if ((entry.flags & IOSQE_FIXED_FILE) == 0) transfers.back().descriptor = entry.fd;
   });
   return transfers;

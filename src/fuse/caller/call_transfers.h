@@ -36,8 +36,6 @@ struct Transfer {
   bool is_in_drained_ring = false;
   // The call that submits it has not returned, so the program cannot have reused it.
   bool is_being_submitted = false;
-  // All other rings of the process are drained.
-  bool is_in_only_busy_ring = false;
 };
 
 enum class TransferDirection { kRead, kWrite };

@@ -323,29 +323,17 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
   return check_ring_advances_offset(read);
 }
 
-// Returns the transfer from which the rest of a split write may be read. Equal bytes in the first
-// request do not prove that: the write's own entry can be gone, and another can start alike.
-std::optional<Transfer> select_own_transfer(const SystemCall& call, const TransferRequest& write,
-                                            std::vector<std::pair<Transfer, uint64_t>> candidates,
-                                            uint64_t max_length) {
-  const auto is_being_submitted = [](const auto& entry) { return entry.first.is_being_submitted; };
-  const bool is_submitter =
-      call.number != SystemCall::kRingWorker && std::ranges::any_of(candidates, is_being_submitted);
-  std::erase_if(candidates, [&](const auto& entry) {
-    return is_submitter ? !entry.first.is_being_submitted : entry.second != max_length;
-  });
+// Returns the transfer from which the rest of a split write may be read. Only the submitting thread
+// certainly still has its entry. A worker's can be gone, and another one can start with equal
+// bytes.
+std::optional<Transfer> select_own_transfer(const SystemCall& call,
+                                            std::vector<std::pair<Transfer, uint64_t>> candidates) {
+  if (call.number == SystemCall::kRingWorker) return {};
+  std::erase_if(candidates, [](const auto& entry) { return !entry.first.is_being_submitted; });
   if (candidates.empty() || candidates.front().second > kMaxWriteLength) return {};
   const Transfer first = candidates.front().first;
-  // If a worker's entry is gone, the others of its ring are later ones. Such a write must replace
-  // exactly this one's range, so that its data may be stored early. A vector can be reused too.
-  const auto is_usable = [&](const auto& entry) {
-    const Transfer& transfer = entry.first;
-    return transfer.has_same_buffers(first) &&
-           (is_submitter ||
-            (transfer.is_in_only_busy_ring && transfer.descriptor && !transfer.is_vectored &&
-             transfer.offset != Transfer::kFileOffset && !is_append_transfer(transfer, write)));
-  };
-  return std::ranges::all_of(candidates, is_usable) ? std::optional(first) : std::nullopt;
+  const auto is_equal = [&](const auto& entry) { return entry.first.has_same_buffers(first); };
+  return std::ranges::all_of(candidates, is_equal) ? std::optional(first) : std::nullopt;
 }
 
 std::optional<CallData> read_transfer_data(const SystemCall& call, const Transfer& transfer,
@@ -474,8 +462,7 @@ Task<Result<CallData>> read_submitted_data(CallerInspector& inspector, SystemCal
       (!match.candidates.empty() && std::ranges::all_of(match.candidates, is_whole))) {
     co_return CallData{write.data, length};
   }
-  if (const std::optional<Transfer> transfer =
-          select_own_transfer(call, write, match.candidates, max_length)) {
+  if (const std::optional<Transfer> transfer = select_own_transfer(call, match.candidates)) {
     const auto reader = [=] { return read_transfer_data(call, *transfer, write, 0); };
     QFS_CO_ASSIGN_OR_RETURN(
         std::optional<CallData> data,

@@ -9,7 +9,7 @@ import pytest
 
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
-from mount_support import join_processes, open_descriptor, start_process
+from mount_support import expect_errno, join_processes, open_descriptor, start_process
 from test_system_calls import requires_io_uring
 
 MIB = 1 << 20
@@ -24,19 +24,37 @@ def submit_write(ring, descriptor, buffer, length, offset, opcode=IORING_OP_WRIT
                                   ctypes.addressof(buffer), length, 0))
 
 
-@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["plain", "direct"])
 @pytest.mark.parametrize("lengths", [(2, 2, 2), (2, 3, 4), (4, 3, 2)], ids=str)
-def test_frames_of_different_lengths_share_one_buffer(shared_directories, lengths, flags):
+def test_frames_of_different_lengths_share_one_buffer(shared_directories, lengths):
     def write_frames():
         ring, buffer = system_calls._Ring(32), ctypes.create_string_buffer(4 * MIB)
         for index, length in enumerate(lengths):
             buffer.raw = os.urandom(4 * MIB)
             with open_descriptor(shared_directories[0] / f"frame{index}",
-                                 os.O_WRONLY | os.O_CREAT | flags) as descriptor:
+                                 os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor:
                 submit_write(ring, descriptor, buffer, length * MIB, 0)
                 assert ring.wait_for_result() == length * MIB
 
     join_processes(start_process(write_frames))
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls")
+def test_large_write_without_o_direct_is_stored_with_its_own_length(shared_directories, tmp_path):
+    """The local write makes the worker's counter equal to the length of the finished entry."""
+    paths = [shared_directories[0] / "first", tmp_path / "local", shared_directories[0] / "second"]
+
+    def write_files():
+        ring, buffer = system_calls._Ring(32), ctypes.create_string_buffer(os.urandom(4 * MIB))
+        for path, length in zip(paths, [4 * MIB, 2 * MIB, 2 * MIB]):
+            with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
+                submit_write(ring, descriptor, buffer, length, 0)
+                try:
+                    assert ring.wait_for_result() == length == path.stat().st_size
+                except OSError as error:
+                    assert error.errno == errno.EOPNOTSUPP and path.stat().st_size == 0
+
+    join_processes(start_process(write_files))
+    check_known_issue(paths[2].stat().st_size > 0, "a worker's entry cannot be identified")
 
 
 def test_last_direct_append_of_a_stream_is_shorter(shared_directories):
@@ -74,7 +92,8 @@ def test_write_changes_no_byte_beyond_its_length(shared_directories, has_finishe
         with open_descriptor(paths[0], os.O_WRONLY | os.O_CREAT) as descriptor:
             if has_finished_entry:
                 submit_write(first_ring, descriptor, buffer, 4 * MIB, 0)
-                assert first_ring.wait_for_result() == 4 * MIB
+                with expect_errno(errno.EOPNOTSUPP):
+                    first_ring.wait_for_result()
             paths[1].write_bytes(b"b" * 4 * MIB)
             submit_write(second_ring, descriptor, buffer, 2 * MIB, 0)
             # IORING_OP_NOP reuses the entry, which the kernel has consumed.
