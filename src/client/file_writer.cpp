@@ -219,7 +219,8 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(Write& write) {
       append_extents(*write.stored_extents, std::move(*extents));
       if (!write.is_last_part) co_return WriteResult{};
       extents = *write.stored_extents;
-      start_timeout(write);
+      // After a pause of this process, the check behind an open `commit_gate` is too old.
+      if (runtime_.get_time() < write.commit_deadline) start_timeout(write);
     }
     if (write.options.commit_gate != nullptr &&
         !co_await write.options.commit_gate->wait(write.data_deadline)) {
