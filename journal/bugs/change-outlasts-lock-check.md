@@ -15,4 +15,4 @@
 **Test.** `test_change_that_waits_for_buffered_writes_does_not_outlast_the_lock`.
 
 **A regression of the same kind.** The fix of the job start gave a large write's commit a new timeout after its last part. If the mount was paused during that part, the commit then passed under a lock check from before the pause, and replaced the next holder's data.
-`test_write_in_several_parts_does_not_outlast_the_lock` failed once in a run of the suite. The timeout now restarts only if the part has ended within its own.
+`test_write_in_several_parts_does_not_outlast_the_lock` failed once in a run of the suite. `WriteIsNotCommittedAfterAPauseDuringItsLastPart` shows it every time. The timeout now restarts only if the part has ended within its own.

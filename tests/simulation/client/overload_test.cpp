@@ -214,6 +214,31 @@ TEST_F(ClientOverloadTest, PartsOfAWriteNeedNoCommitReserve) {
   EXPECT_TRUE(is_ok(run(*first, first->write_file(file, 0, data, {.part_length = 1 << 20}))));
 }
 
+TEST_F(ClientOverloadTest, WriteIsNotCommittedAfterAPauseDuringItsLastPart) {
+  ASSERT_TRUE(is_ok(append_text(*first, "a")));
+  for (int i = 0; i < kStorageNodeCount; ++i)
+    cluster.get_host(kMetadataNodeCount + i).get_disk().set_injected_delay(20ms);
+  SimulatedHost& host = simulator.get_host("first");
+  const auto count_stripes = [&] {
+    return host.get_metrics().get_values()["client_stripes_total"];
+  };
+  const double initial_count = count_stripes();
+  std::optional<Result<WriteResult>> result;
+  TaskScope scope(host);
+  scope.spawn(detail::store_result(
+      first->write_file(file, 0, Buffer::copy_from(std::string(8192, 'b')), {.part_length = 4096}),
+      result));
+  ASSERT_TRUE(simulator.run_until([&] { return count_stripes() > initial_count; }, 2s));
+  simulator.run_for(10ms);
+  ASSERT_FALSE(result.has_value());
+  host.set_paused(true);
+  simulator.run_for(15s);
+  host.set_paused(false);
+  ASSERT_TRUE(simulator.run_until([&] { return result.has_value(); }, 10s));
+  EXPECT_FALSE(result->has_value());
+  EXPECT_EQ(run(*second, second->get_attributes(file))->size, 1);
+}
+
 TEST_F(ClientOverloadTest, WriteInPartsIsRefusedInTimeDuringAnOutage) {
   ASSERT_TRUE(is_ok(append_text(*first, "a")));
   const Buffer data = Buffer::copy_from(std::string(2 << 20, 'b'));
