@@ -50,10 +50,11 @@ The change only sped up the first five minutes, by about half. In both versions 
 
 ## The stall on serial disks
 
-A trace of the stored bytes showed that those 800 segments were complete after 270 s. The table counted them as missing because their probes timed out. The stall was real for later writes: the disk's queue then grew by about a minute per minute.
+A trace of the stored bytes showed that those 800 segments were complete after 270 s. The table counted them as missing because their probes timed out. The disk's queue then grew to 330 s after 10 minutes.
 Reads and deletions, like probes, continue after their deadline, and their callers repeat them. The earlier attempt had limited only the probes.
 
-A disk now starts no such operation while eight are overdue. In the same simulation, its queue stayed below 50 s for 25 minutes.
+A disk now starts no such operation while eight are overdue. In the same simulation, its queue was below 50 s from minute 15 to 25.
+A write at minute 15 survived four losses 10 minutes later with and without the change, so no broken promise was shown, and the test limits the queue.
 Cost: on such a disk, requests wait and can give `overloaded`.
 
 Large bursts onto a disk with a latency of many seconds remain open. Longer steps only move the limit, and refusing writes by each node's measured rate was not attempted.

@@ -43,12 +43,12 @@ TEST_F(SlowTargetTest, BackfillUsesALinkOfFiveMegabitsPerSecond) {
 
 TEST_F(SlowTargetTest, BackfillUsesADiskThatServesOneOperationAtATime) {
   const TimePoint deadline = write_segments_while_node_is_down(800, 1000, /*write_count=*/1);
-  cluster_->get_host(kNodeIndex).get_disk().get_queue().set_limits({.operation_duration = 1500ms});
-  simulator_.run_for(deadline + 5min - simulator_.get_time());
-  // The requests of that time have left no backlog that delays later backfill.
-  simulator_.block_both_directions("writer", fmt::format("node.{}", kNodeIndex));
-  append_to_file("later", 1000);
-  expect_four_losses_survived_at(simulator_.get_time() + 10min);
+  SimulatedResource& queue = cluster_->get_host(kNodeIndex).get_disk().get_queue();
+  queue.set_limits({.operation_duration = 1500ms});
+  simulator_.run_for(deadline - simulator_.get_time());
+  // Later backfill waits for this backlog in each of its disk operations.
+  EXPECT_LT(to_seconds(queue.enqueue_operation(simulator_.get_time(), 0)), 120);
+  expect_four_losses_survived_at(deadline);
 }
 
 }  // namespace
