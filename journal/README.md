@@ -111,6 +111,7 @@ Measurements and prototypes, including those that failed.
 - [Runs at fleet size](experiments/fleet-runs.md)
 - [The night at full size](experiments/full-size-night.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
+- [Four leads on mappings and sizes](experiments/leads-on-mappings.md)
 - [3,000 mounts on one directory or file](experiments/many-mounts.md)
 - [Appends to a file that 3,000 mounts have open](experiments/many-watchers.md)
 - [Small operations through one mount](experiments/mount-throughput.md)
@@ -466,6 +467,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A rename deleted another user's file in a sticky directory](bugs/sticky-bit-checked-on-another-inode.md)
 - [A reader whose clock stopped returned old contents](bugs/stopped-clock-stale-read.md)
 - [A store that refilled a punched record was lost](bugs/store-after-hole-punch.md)
+- [A store during a hole punch is lost](bugs/store-during-punch.md)
 - [A store to a mapping overwrites the other bytes of its page](bugs/store-overwrites-page.md)
 - [A store to the bytes of an unfinished write was lost](bugs/store-to-unfinished-write.md)
 - [A store undid a hole punch in its page](bugs/store-undoes-hole-punch.md)
@@ -483,6 +485,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The timer deleted the files of retained backups](bugs/timer-deleted-needed-backups.md)
 - [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)
 - [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
+- [`sendfile` to a socket sends part of a write](bugs/torn-sendfile.md)
 - [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
 - [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
 - [Draining a truncated majority spreads the truncated copy](bugs/truncated-majority.md)
