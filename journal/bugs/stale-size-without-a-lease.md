@@ -30,6 +30,7 @@ That model found three more faults of the first version:
 | With 19,000 open files, a refresh waited for over 2 s, which counts as success. `lseek(SEEK_END)` then returned 1 TiB | It repeats the refresh, and fails after 10 s. The size of a file with a writer is then not inflated again, and never by the watchdog |
 | The state of 0.6.0 does not name the appenders, so an inherited one was refused | Each inherited writer counts as one |
 
+Another model found that a record lock relative to `SEEK_END` was granted at the inflated size, so two mounts held one record. Such a lock is now refused.
 While the size is inflated, the kernel refuses a long `copy_file_range` within one file with `EINVAL`, because its ranges overlap. That remains.
 
 **Cost.** A mount sends 13 requests per second to the leader of each partition in which it has a file open for reading, instead of 17 to one voter. Programs and published or frozen files need none.

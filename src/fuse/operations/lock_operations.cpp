@@ -39,9 +39,26 @@ struct flock to_flock(const FileLock& lock) {
   return result;
 }
 
+// The kernel resolves SEEK_END from its own size, without a request. Errors: kAborted, which a hard
+// mount does not repeat.
+Result<void> check_lock_range(const MountNode& node, const FileLock& lock) {
+  const KernelAttributes& attributes = node.kernel_attributes;
+  const auto is_near_inflated_size = [&](uint64_t offset) {
+    const uint64_t excess = attributes.get_inflated_size() - attributes.get_expected_size();
+    return attributes.is_inflated_offset(offset) &&
+           offset < attributes.get_inflated_size() + excess / 2;
+  };
+  if (!is_near_inflated_size(lock.begin) && !is_near_inflated_size(lock.end)) return {};
+  return make_error(ErrorCode::kAborted,
+                    "the lock's range [{}, {}) is relative to the size of an expired watch",
+                    lock.begin, lock.end);
+}
+
 KernelRequest::Handler handle_getlk(KernelRequest& request, fuse_ino_t node_id, fuse_file_info file,
                                     struct flock lock) {
   MountContext& context = request.get_context();
+  QFS_CO_RETURN_IF_ERROR(
+      check_lock_range(*context.nodes.get_node(node_id), to_file_lock(lock, file.lock_owner)));
   QFS_CO_ASSIGN_OR_RETURN(
       const std::optional<FileLock> conflict,
       co_await context.client.get_lock_manager().find_conflict(
@@ -129,6 +146,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
+  QFS_CO_RETURN_IF_ERROR(check_lock_range(*node, lock));
   const bool is_mapped = node->mapping.may_have_cached_pages;
   if (is_mapped && context.is_stopping) co_return reply_mount_stopped(request);
   if (is_mapped) ++context.mapped_lock_call_count;

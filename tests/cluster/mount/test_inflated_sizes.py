@@ -1,14 +1,16 @@
 """Calls that use the kernel's size directly after the expiry of a watch's lease."""
 
 import contextlib
+import errno
+import fcntl
 import mmap
 import os
 import socket
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 from local_cluster import wait_until
-from mount_support import open_descriptor, pause_mount
+from mount_support import expect_errno, open_descriptor, pause_mount
 from test_cut_off_mounts import read_kernel_size
 from test_page_writes import pytestmark  # noqa: F401
 
@@ -52,3 +54,22 @@ def test_size_of_a_writer_that_seeks_to_the_end_is_never_inflated(start_cluster)
         size = read_kernel_size(writer)
         cluster.resume_nodes(range(14))
     assert size == 0
+
+
+def test_lock_relative_to_an_inflated_size_is_refused(start_cluster):
+    def lock_last_byte():
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, -1, os.SEEK_END)
+
+    cluster = start_cluster(node_count=14, arguments=["--partitions", 1])
+    (path := cluster.mounts[0] / "file").write_bytes(b"x")
+    with open_descriptor(path, os.O_RDWR) as descriptor, ThreadPoolExecutor(1) as executor:
+        cluster.pause_nodes(range(14))
+        wait_until(lambda: read_kernel_size(descriptor) > 1)
+        lock = executor.submit(lock_last_byte)
+        wait([lock], timeout=5)
+        cluster.resume_nodes(range(14))
+        with expect_errno(errno.EIO):
+            lock.result(60)
+        wait_until(lambda: read_kernel_size(descriptor) == 1)
+        lock_last_byte()
+        fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 << 62)
