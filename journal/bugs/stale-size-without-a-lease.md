@@ -31,6 +31,7 @@ That model found three more faults of the first version:
 | The state of 0.6.0 does not name the appenders, so an inherited one was refused | Each inherited writer counts as one |
 
 Another model found that a record lock relative to `SEEK_END` was granted at the inflated size, so two mounts held one record. Such a lock is now refused.
+A file's lease also expired while it waited for its registration with a new leader. With 60,000 open files, a leader's restart stalled reads for 0.4 to 3.5 s. Only missing heartbeats expire it now, and the slowest read took 0.14 s, as before the leases.
 While the size is inflated, the kernel refuses a long `copy_file_range` within one file with `EINVAL`, because its ranges overlap. That remains.
 
 **Cost.** A mount sends 13 requests per second to the leader of each partition in which it has a file open for reading, instead of 17 to one voter. Programs and published or frozen files need none.

@@ -177,8 +177,9 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
         node->mapping.accesses.set_reads_suspended(false);
       context_.open_file_updater.start_invalidation(handle, {});
     }
-    if (is_confirmed || is_current(lease->confirmed_interval) || context_.is_handing_over ||
-        context_.is_stopping) {
+    // A leader also notifies a mount of the files that it is still registering.
+    if (is_current(partition.confirmed_interval) || is_current(lease->confirmed_interval) ||
+        context_.is_handing_over || context_.is_stopping) {
       continue;
     }
     const std::shared_ptr<MountNode> node = find_protected_node(handle);
