@@ -9,6 +9,9 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor, pause_mount
 from test_cut_off_mounts import read_kernel_size
@@ -73,3 +76,19 @@ def test_lock_relative_to_an_inflated_size_is_refused(start_cluster):
         wait_until(lambda: read_kernel_size(descriptor) == 1)
         lock_last_byte()
         fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 << 62)
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue refusals-at-inflated-size")
+def test_copy_within_a_file_succeeds_during_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14, arguments=["--partitions", 1])
+    (path := cluster.mounts[0] / "file").write_bytes(b"x" * mmap.PAGESIZE)
+    with open_descriptor(path, os.O_RDWR) as descriptor, ThreadPoolExecutor(1) as executor:
+        cluster.pause_nodes(range(14))
+        wait_until(lambda: read_kernel_size(descriptor) > mmap.PAGESIZE)
+        copy = executor.submit(
+            os.copy_file_range, descriptor, descriptor, 1 << 30, 0, 2 * mmap.PAGESIZE)
+        wait([copy], timeout=0.3)
+        cluster.resume_nodes(range(14))
+        error = copy.exception(60)
+    assert error is None or error.errno in (errno.EINVAL, errno.EIO, errno.ETIMEDOUT)
+    check_known_issue(error is None, str(error))
