@@ -496,6 +496,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A replica copy restarts, and one query could stall a partition](bugs/unbounded-replica-work.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
 - [A second restore released the first one's hold, and a failed sync left a false backup](bugs/unfinished-restores-and-backups.md)
+- [A test expected `ESTALE` for a commit that a restore had overtaken](bugs/unknown-append-across-restore.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)

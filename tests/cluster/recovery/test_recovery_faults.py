@@ -183,7 +183,13 @@ client = quorumfs.FileSystem(
     "{cluster.config_path}", {{"client.write_timeout_ms": 60000}})
 log_file = client.open("/log", "ab")
 for line_count in itertools.count():
-    log_file.write(b"line")
+    try:
+        log_file.write(b"line")
+    except quorumfs.errors.OutcomeUnknownError as error:
+        # The restore has discarded the result of a commit that was already in progress.
+        assert "session_expired" in str(error)
+        log_file.write(b"line")
+        break
     time.sleep(0.002)
     if line_count == 5:
         print(flush=True)
