@@ -464,6 +464,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A start waited for a disk that began to hang during its recovery](bugs/start-waits-for-hung-disk.md)
 - [`status` was healthy before a voter replacement had ended](bugs/status-healthy-during-voter-replacement.md)
 - [`status` showed 14 shards for a write that had 12](bugs/status-misses-latest-writes.md)
+- [A test of `status` read no missing bytes once](bugs/status-test-during-election.md)
 - [A rename deleted another user's file in a sticky directory](bugs/sticky-bit-checked-on-another-inode.md)
 - [A reader whose clock stopped returned old contents](bugs/stopped-clock-stale-read.md)
 - [A store that refilled a punched record was lost](bugs/store-after-hole-punch.md)

@@ -18,3 +18,20 @@ The other rows are means over 300 files of 256 KiB in a write-once tree, used by
 
 The median p99 of the library is 7% higher, which is within the range of 0.6.0. In the run with 14.3 ms, the machine's CPUs waited five times as long for their host as in the others.
 `stat` takes about a quarter longer, probably because a lookup reads its caller's system call.
+
+## After the watch leases and the inode numbers
+
+`e01208b5` and `9cfa87f9`, alternated in the same way. The files of the last five rows have 4 KiB in an ordinary tree (2,000), and 256 KiB in a write-once tree (300).
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Library, p99 of a write | 10.5, 13.5, 13.6 | 14.0, 11.8, 12.4 |
+| Library, p50 | 4.7, 5.3, 5.3 | 5.1, 5.1, 5.5 |
+| Mounts, p99 of a write | 8.0, 12.5, 11.1 | 10.4, 8.8, 14.5 |
+| Creating a small file | 5.7, 5.3, 6.3 | 5.6, 5.9, 5.5 |
+| Reading it on the other mount | 3.9, 3.4, 4.7 | 3.9, 4.0, 3.8 |
+| Listing those 2,000 files | 4.1, 4.2, 5.5 | 4.9, 6.3, 5.4 |
+| Writing a new frame | 6.8, 6.1, 7.6 | 6.9, 6.5, 6.3 |
+| Writing a frozen frame again | 13.7, 12.6, 15.1 | 10.6, 11.2, 10.5 |
+
+The medians of the p99 are within the ranges of 0.6.0. The median listing takes 29% longer. The heartbeats of watches were not measured with many mounts.

@@ -47,11 +47,11 @@ def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
     wait_until(lambda: [node["state"] for node in cluster.get_report("status")["nodes"]]
                .count(state) == 2)
 
-    # A partition that is changing its leader reports nothing.
-    backfill = {"is_redundancy_known": False}
+    # A loaded host can cause an election, during which the partition reports nothing.
+    backfill, deadline = {"is_redundancy_known": False}, time.monotonic() + 10
     while not backfill["is_redundancy_known"]:
         elapsed_seconds = time.monotonic() - kill_time
-        assert elapsed_seconds < 60
+        assert time.monotonic() < deadline
         backfill = cluster.get_report("status")["backfill"]
     assert backfill["repair_bytes"] == pytest.approx(lost_bytes, rel=0.1)
     assert 0 < backfill["repair_segment_count"] <= backfill["segment_count"]

@@ -30,11 +30,17 @@ IO_URING_REGISTER, IORING_REGISTER_FILES, IOSQE_FIXED_FILE = 427, 2, 1
 requires_noappend = pytest.mark.skipif(
     not system_calls.has_kernel_version(6, 9), reason="RWF_NOAPPEND needs Linux 6.9"
 )
+in_both_modes = pytest.mark.parametrize("uses_async_dio", [False, True], ids=["rw", "async_dio"])
 
 
 @pytest.fixture
-def shared_cluster(async_dio_cluster):
-    return async_dio_cluster
+def uses_async_dio():
+    return True
+
+
+@pytest.fixture
+def shared_cluster(request, shared_cluster, uses_async_dio):
+    return request.getfixturevalue("async_dio_cluster") if uses_async_dio else shared_cluster
 
 
 @pytest.fixture
@@ -49,6 +55,7 @@ def pause_mount_briefly(cluster):
     threading.Timer(0.3, os.kill, [pid, signal.SIGCONT]).start()
 
 
+@in_both_modes
 def test_failed_write_after_a_capability_query_truncates_nothing(paths):
     unmapped_buffer = (ctypes.c_char * 10).from_address(8)
     with open_descriptor(paths[0], os.O_WRONLY | os.O_TRUNC) as descriptor:
@@ -65,6 +72,7 @@ def test_failed_write_after_a_capability_query_truncates_nothing(paths):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the removal needs CAP_SETFCAP")
+@in_both_modes
 def test_failed_write_after_a_capability_removal_truncates_nothing(paths):
     unmapped_buffer = (ctypes.c_char * 10).from_address(8)
     with open_descriptor(paths[0], os.O_WRONLY | os.O_TRUNC) as descriptor:
@@ -101,6 +109,7 @@ def test_io_uring_rwf_append_follows_the_appends_of_another_mount(paths, length)
 
 @requires_io_uring
 @requires_noappend
+@in_both_modes
 def test_io_uring_rwf_noappend_writes_at_its_offset(paths):
     with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
         os.write(descriptor, b"0123")
@@ -109,6 +118,7 @@ def test_io_uring_rwf_noappend_writes_at_its_offset(paths):
 
 
 @requires_noappend
+@in_both_modes
 def test_aio_rwf_noappend_of_a_sleeping_thread_writes_at_its_offset(shared_cluster, paths):
     requests = [(ctypes.create_string_buffer(b"HH", 2), 0, system_calls.RWF_NOAPPEND)]
     with open_descriptor(paths[0], APPEND_FLAGS) as descriptor:
@@ -255,6 +265,7 @@ def issue_before_inspection(cluster, descriptor, offset, flags, after_submission
 
 
 @requires_io_uring
+@in_both_modes
 def test_io_uring_append_whose_entry_is_reused_overwrites_nothing(shared_cluster, paths):
     def append_and_clear_entry(descriptor):
         issue_before_inspection(

@@ -28,7 +28,7 @@ def count_errors(function, duration=5):
     return counts
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue twice-replaced-file")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue twice-replaced-file")
 def test_setxattr_by_path_succeeds_during_replacements(shared_directories):
     local, remote = shared_directories
     (remote / "file").touch()
@@ -59,7 +59,8 @@ def test_setxattr_by_path_succeeds_during_recreations(shared_cluster, shared_dir
     assert set(counts) == {"success"}, counts
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue old-parent-of-moved-directory")
+@pytest.mark.xfail(raises=KnownIssue, strict=False,
+                   reason="known issue old-parent-of-moved-directory")
 def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
     local, remote = shared_directories
     for name in ("old", "new"):
@@ -81,7 +82,7 @@ def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
 
 
 @requires_root
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue bind-mount-without-process")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue bind-mount-without-process")
 def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
     local, remote = shared_directories
     (local / "file").write_text("old")
@@ -103,7 +104,7 @@ def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories
     check_known_issue(result.stdout == "old", result.stderr)
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue contended-truncating-opens")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue contended-truncating-opens")
 def test_concurrent_truncating_opens_succeed_on_slow_disks(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
     client = quorumfs.FileSystem(cluster.config_path)

@@ -73,8 +73,8 @@ def get_port(node):
 
 def run_scenario(scenario):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with run_cluster(node_count=NODE_COUNT, settings=SETTINGS,
-                     arguments=["--partitions", 1]) as cluster:
+    arguments = [] if scenario is read_unmapped_file else ["--partitions", 1]
+    with run_cluster(node_count=NODE_COUNT, settings=SETTINGS, arguments=arguments) as cluster:
         first_port = min(map(get_port, cluster.get_report("status")["nodes"]))
         subprocess.run(["ip", "link", "set", "lo", "down"], check=True)
         network = Network(first_port, PORT_COUNT, 1)

@@ -78,7 +78,7 @@ def test_lock_relative_to_an_inflated_size_is_refused(start_cluster):
         fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 << 62)
 
 
-@pytest.mark.xfail(raises=KnownIssue, reason="known issue refusals-at-inflated-size")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue refusals-at-inflated-size")
 def test_copy_within_a_file_succeeds_during_an_outage(start_cluster):
     cluster = start_cluster(node_count=14, arguments=["--partitions", 1])
     (path := cluster.mounts[0] / "file").write_bytes(b"x" * mmap.PAGESIZE)

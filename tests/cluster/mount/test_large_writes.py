@@ -17,16 +17,17 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import detach_unless_root, kill_process, wait_until
-from mount_support import add_mount, join_processes, open_descriptor, start_process
+from mount_support import add_mount, expect_errno, join_processes, open_descriptor, start_process
 from mount_variants import mount_directory
-from test_asynchronous_io import clear_entry, issue_before_inspection, pause_mount_briefly
+from test_asynchronous_io import (
+    clear_entry, in_both_modes, issue_before_inspection, pause_mount_briefly,
+)
 from test_system_calls import ASYNCHRONOUS_WRITES, requires_io_uring
 
 LENGTH = (4 << 20) + 100
 CREATE_FLAGS = os.O_RDWR | os.O_CREAT
 
 requires_async_dio = pytest.mark.parametrize("uses_async_dio", [True], ids=["async_dio"])
-in_both_modes = pytest.mark.parametrize("uses_async_dio", [False, True], ids=["rw", "async_dio"])
 
 
 @pytest.fixture
@@ -219,6 +220,18 @@ def test_write_whose_submission_times_out_applies_nothing(shared_cluster, shared
         wait_until(lambda: "has submitted only" in log_path.read_text(), 30)
     assert write.exception().errno == errno.EIO
     assert (shared_directories[1] / "file").read_bytes().count(b"b") == 0
+
+
+@requires_io_uring
+@pytest.mark.skipif(not system_calls.has_waiting_asynchronous_io(),
+                    reason="the mount needs FUSE_ASYNC_DIO")
+def test_split_io_uring_write_needs_o_direct(shared_directories):
+    with open_descriptor(shared_directories[0] / "file", CREATE_FLAGS) as descriptor:
+        with expect_errno(errno.EOPNOTSUPP):
+            submit_with_io_uring(descriptor, ctypes.create_string_buffer(LENGTH))
+        assert os.fstat(descriptor).st_size == 0
+        assert submit_with_io_uring(descriptor, ctypes.create_string_buffer(1_044_480)) == 1_044_480
+        assert system_calls.write_with_io_uring(descriptor, bytes(LENGTH), 0) == LENGTH
 
 
 def test_repeated_call_with_the_same_arguments_is_written_again(shared_directories):

@@ -147,7 +147,8 @@ def test_former_holder_changes_no_name_or_file_until_it_unlocks(cluster):
         os.unlink(first / "temporary")
 
 
-@pytest.fixture(params=["mount", "buffered_mount", "mapping", "library", "command"])
+@pytest.fixture(params=["mount", "truncating_mount", "buffered_mount", "mapping", "library",
+                        "truncating_library", "command"])
 def write_through_other_client(request, cluster, tmp_path):
     """A function that stores its argument in the file "data", or raises OSError."""
     def write_to_path(path, data):
@@ -160,8 +161,8 @@ def write_through_other_client(request, cluster, tmp_path):
             mapping[:] = data
             mapping.flush()
 
-    def write_with_library(data):
-        with quorumfs.FileSystem(cluster.config_path).open("/data", "r+b") as file:
+    def write_with_library(data, mode="r+b"):
+        with quorumfs.FileSystem(cluster.config_path).open("/data", mode) as file:
             file.write(data)
 
     def run_put(data):
@@ -177,6 +178,8 @@ def write_through_other_client(request, cluster, tmp_path):
     else:
         yield {"mount": lambda data: write_to_path(cluster.mounts[1] / "data", data),
                "mapping": store_to_mapping, "library": write_with_library,
+               "truncating_mount": (cluster.mounts[1] / "data").write_bytes,
+               "truncating_library": lambda data: write_with_library(data, "wb"),
                "command": run_put}[request.param]
 
 

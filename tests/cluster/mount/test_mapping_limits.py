@@ -187,4 +187,5 @@ def test_sendfile_during_a_truncation_returns_an_acknowledged_change(start_clust
             time.sleep(0.5)
         data = receiver.recv(send.result(60))
     assert get_errno(os.close, descriptor) in (0, errno.EIO)
+    assert data in (b"d", b"D")
     check_known_issue(data == b"D", f"sendfile returned {data!r}")

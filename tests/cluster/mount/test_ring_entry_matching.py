@@ -134,8 +134,7 @@ def test_write_does_not_store_the_buffer_of_a_later_entry(shared_directories, ta
         results = dict(struct.unpack_from("Qi", ring._rings, ring._completions_offset + 16 * index)
                        for index in range(2))
         data = (shared_directories[1] / "first").read_bytes()[:2 * MIB]
-        assert results[0] < 0 or data == frames[0], \
-            f"results={results}, and the first write stored frame {frames.index(data)}"
+        assert (results[0], len(data)) == (-errno.EOPNOTSUPP, 0)
 
     join_processes(start_process(write_frames))
 

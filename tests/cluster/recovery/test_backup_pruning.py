@@ -36,7 +36,9 @@ def test_incremental_backup_succeeds_only_with_its_base(start_cluster, tmp_path,
             backup.send_signal(signal.SIGCONT)
 
     if ignores_lock:
-        assert has_finished or (backup.returncode == 1 and not backup_path.exists())
+        if has_finished:
+            pytest.skip("the backup finished before the deletion")
+        assert backup.returncode == 1 and not backup_path.exists()
     else:
         assert backup.returncode == 0
         cluster.run_command("admin", "restore-path", backup_path, "/tree", "/restored")

@@ -173,6 +173,7 @@ def test_lost_voter_is_replaced_although_a_new_node_accepts_no_connections(start
         cluster.run_command("backfill", "wait", "--timeout", 120)
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue unknown-across-restore")
 def test_append_to_a_file_that_a_restore_discarded_gives_estale(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0)
     cluster.run_command("admin", "backup", tmp_path / "backup")
@@ -188,6 +189,7 @@ for line_count in itertools.count():
     except quorumfs.errors.OutcomeUnknownError as error:
         # The restore has discarded the result of a commit that was already in progress.
         assert "session_expired" in str(error)
+        print("unknown", flush=True)
         log_file.write(b"line")
         break
     time.sleep(0.002)
@@ -200,11 +202,12 @@ for line_count in itertools.count():
         try:
             writer.stdout.readline()
             cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
-            _, errors = writer.communicate(timeout=120)
+            output, errors = writer.communicate(timeout=120)
         finally:
             writer.kill()
     assert f"[Errno {errno.ESTALE}]" in errors.splitlines()[-1]
     check_snapshots_and_mirrors(cluster)
+    check_known_issue("unknown" not in output, "an append had an unknown outcome")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True,
