@@ -312,6 +312,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The loss of the source left a mirror's directory with neither version of a file](bugs/mirror-destroys-last-copy.md)
 - [A mirror deleted the files of a volume in its target](bugs/mirror-emptied-nested-target.md)
 - [A mirror to a directory on a mount emptied a nested volume](bugs/mirror-empties-volume-on-mount.md)
+- [A mirror run failed at a quota that its own removal had just cleared](bugs/mirror-fails-before-quota-follows.md)
 - [A mirror forgot the stale files below a directory that failed](bugs/mirror-forgets-stale-files.md)
 - [A mirror succeeded although its target differed](bugs/mirror-succeeded-with-wrong-target.md)
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)

@@ -155,9 +155,10 @@ class Mirror {
     Result<void> result = co_await store_state();
     if (!is_space_error(result)) co_return result;
     QFS_CO_ASSIGN_OR_RETURN(const uint64_t removal_count, co_await remove_surplus_entries());
-    if (removal_count == 0) co_return result;
+    has_removed_entries_ |= removal_count > 0;
+    if (!has_removed_entries_) co_return result;
     // The target no longer equals the snapshot with which it was compared.
-    if (phase == State::DELETING_OLD_SNAPSHOT || phase == State::IDLE) {
+    if (removal_count > 0 && (phase == State::DELETING_OLD_SNAPSHOT || phase == State::IDLE)) {
       record_failure(result.error());
       state_.set_complete_snapshot_name(phase == State::IDLE ? "" : complete_name_);
     }
@@ -311,6 +312,8 @@ class Mirror {
     }
     if (state_.phase() == State::REMOVING) {
       QFS_CO_RETURN_IF_ERROR(co_await update.remove_old_links());
+      has_removed_entries_ |= std::ranges::any_of(
+          pass.diff.inodes, [](const auto& inode) { return inode.second.links[kNewSide].empty(); });
       record_stale_inodes(pass.stale_inode_ids);
       QFS_CO_RETURN_IF_ERROR(co_await store_phase(State::COPYING));
     }
@@ -324,6 +327,8 @@ class Mirror {
   State state_;
   // It is finishing the run of an earlier process.
   bool is_resumed_ = false;
+  // The target's quota may not reflect that yet.
+  bool has_removed_entries_ = false;
   // The snapshots that the state has named.
   std::set<std::string> recorded_names_;
   // The state's complete_snapshot_name at the start of the run.
