@@ -224,6 +224,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A transaction with a failed partition blocked a healthy one](bugs/failed-partition-blocks-healthy-one.md)
 - [A test aborted its nodes during the first hour after a boot](bugs/faketime-aborts-event-loop.md)
 - [The fence of a fragment with many gaps timed out](bugs/fence-of-many-ranges.md)
+- [AddressSanitizer crashed in a fiber whose thread had ended](bugs/fiber-outlives-fake-stack.md)
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
 - [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
@@ -481,6 +482,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [syncfs succeeded although buffered writes were lost](bugs/syncfs.md)
 - [The takeover socket gave `/dev/fuse` to a container](bugs/takeover-admitted-containers.md)
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
+- [The test packages did not install on a new machine](bugs/test-packages-conflict.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
 - [A mount exits when it cannot create a thread (open)](bugs/thread-limit.md)
 - [One name's timeout failed other calls in its directory](bugs/timeout-fails-other-names.md)

@@ -21,8 +21,19 @@ class Fiber {
   void suspend_execution();
 
  private:
+  struct StackRange {
+    const void* bottom = nullptr;
+    size_t size = 0;
+  };
+
+  // These notify AddressSanitizer. A null `fake_stack` means the last or the first switch.
+  void start_switch_to_caller(void** fake_stack) const;
+  void finish_switch_from_caller(void* fake_stack);
+
   boost::context::fiber own_context_;
   boost::context::fiber caller_context_;
+  StackRange own_stack_;
+  StackRange caller_stack_;
   // ThreadSanitizer's state for each of the two.
   void* own_sanitizer_fiber_;
   void* caller_sanitizer_fiber_ = nullptr;
