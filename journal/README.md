@@ -126,6 +126,7 @@ Measurements and prototypes, including those that failed.
 - [Round trips of `tar x` and `cp -a`](experiments/small-file-copies.md)
 - [The takeover and the peak on 30 storage machines](experiments/takeover-on-separate-machines.md)
 - [Takeovers on machines with CPU steal](experiments/takeovers-under-cpu-steal.md)
+- [Where the time goes](experiments/where-the-time-goes.md)
 - [Model-checking write leases](experiments/write-lease-model.md)
 - [Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases](experiments/write-performance-0.4.0.md)
 - [Timelines of one write](experiments/write-timeline.md)
@@ -484,7 +485,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
 - [The test packages did not install on a new machine](bugs/test-packages-conflict.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
-- [A mount exits when it cannot create a thread (open)](bugs/thread-limit.md)
+- [A mount or node exits when it cannot create a thread (open for nodes)](bugs/thread-limit.md)
 - [One name's timeout failed other calls in its directory](bugs/timeout-fails-other-names.md)
 - [The timer deleted the files of retained backups](bugs/timer-deleted-needed-backups.md)
 - [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)

@@ -41,4 +41,5 @@ In the archive `0.5.0-partly-flushed`, only the nodes of partition 0 have flushe
 Sessions store error messages, so the message of a stored result is part of the replicated logic. A comparison of the
 string literals of 0.3.0, 0.4.0 and 0.5.0 with today's found one such change: 0.4.0 reworded the `kFileGone` of a write to a
 file that a rename has replaced. A `CommitWrite` entry does not name its release, so a replay cannot select the wording.
-After an upgrade from 0.3.0, that session's row can differ until it expires, about 15 minutes later. This was not reproduced.
+After an upgrade from 0.3.0, that session's row can differ until it expires, about 15 minutes later. This was not reproduced on a cluster.
+`ReplayedWriteToAReplacedFileHasTheErrorOfRelease03` shows the other wording, and is expected to fail.

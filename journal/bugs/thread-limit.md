@@ -1,18 +1,20 @@
-# A mount exits when it cannot create a thread (open)
+# A mount or node exits when it cannot create a thread (open for nodes)
 
 **Found by** a model that ran mounts and nodes at limits of descriptors and threads.
 
 **Symptom.** A mount that could create no thread exited with `fatal system error` at its first write of 8 MiB. Callers got `ECONNABORTED` and `ENOTCONN`.
 14 nodes served the same calls at that limit. Without free descriptors, mounts and nodes gave `EIO`, and worked again once the limit was raised.
 
-**Cause.** Each system call that a mount makes on itself runs on a new thread without descriptors, and nothing catches the exception of `std::async`.
-By reading, a node exits too if it cannot start a RocksDB compaction or a follower of its event loop.
+**Cause.** Each system call that a mount made on itself ran on a new thread without descriptors, and nothing caught the exception of `std::async`.
+A node also needs threads for compactions, for the followers of its event loop, and for RocksDB's recovery from a failed write.
 
-**Fix.** The event loop now continues without the follower. The rest is open. Two fixes for the mount were rejected by reading, and not built:
+**Fix.** The event loop continues without the follower (2f3b17eb), a compaction is skipped (ddd187ed), and the mount keeps running (6a685c1d).
+Two fixes for the mount were rejected by reading:
 
 - An error in place of the exception. The refresher then treats the mount as unreachable, so `lseek` can return an old size, and an unlock can precede its page writes.
 - One reserved thread. These calls can wait for each other, so they would time out with the same result.
 
-An exit loses no acknowledged write and gives no wrong answer, so it is the lesser fault. A full fix needs a reserved pair of threads for each of the 64 possible calls.
+**Open.** A node at the limit exits when its file system fills. By reading, the exception comes from the thread that RocksDB starts for its recovery.
+The node restarts with all acknowledged data. No fix was built.
 
-**Tests.** `LoopThreadsTest`. `test_mount_survives_a_thread_limit` is expected to fail.
+**Tests.** `LoopThreadsTest`, `test_mount_survives_a_thread_limit` and `test_nodes_survive_a_thread_limit`. `test_nodes_survive_a_failed_checkpoint_at_a_thread_limit` is expected to fail.

@@ -73,3 +73,6 @@ The rows are those under "Lost data or a wrong answer" in the README of 77e9cc0.
 | Replay of write leases | Fixed in 5de8f64, which has the logic of 0.5.0 |
 | Tests of the lease migration | 9d56255 adds unavailable disks and a leader change |
 | Rows 1, 2 and 9 | Narrowed by bd33c05 and e7edc81. A first io_uring read at offset -1 still does not advance it. A write of over 128 buffers with an unreadable entry can still tear |
+
+`OneRequestRenewsAllExpiredLeasesOfAPartition` has no equivalent for directories. A version with 20 siblings counted 20 requests after an expiry, and one with a path of 21 directories counted 21.
+No renewal extends a directory's cached attributes, and each component of a path needs them. That costs requests, and gives no wrong answer.

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import resource
 import shutil
 import subprocess
 import time
@@ -13,6 +14,9 @@ from administration import read_file, write_file
 from disk_support import mount_tmpfs
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import run_quorumfs, wait_until
+from mount_support import is_process_running
+from process_limit_support import (REQUIRES_UNLIMITED_STACK, STACK_BYTES, prevent_new_threads,
+                                   set_soft_limit)
 
 
 def fill_file_system(directory):
@@ -85,6 +89,34 @@ def test_nodes_restart_on_full_file_systems_without_their_reserves(cluster_on_sm
     cluster.start()
     assert read_file(cluster, "/file") == contents
     check_known_issue(result.returncode == 0, result.stderr)
+
+
+@REQUIRES_UNLIMITED_STACK
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="thread-limit")
+def test_nodes_survive_a_failed_checkpoint_at_a_thread_limit(cluster_on_small_disks):
+    cluster, disks = cluster_on_small_disks
+    cluster.stop()
+    with set_soft_limit(0, resource.RLIMIT_STACK, STACK_BYTES):
+        cluster.start()
+    pids = [cluster.get_pid(index) for index in range(cluster.node_count)]
+    contents = write_file(cluster, "/file", 1000)
+    with contextlib.ExitStack() as stack:
+        for pid, disk in zip(pids, disks):
+            stack.enter_context(prevent_new_threads(pid))
+            fill_file_system(disk)
+        wait_until(lambda: count_logs_with(cluster, "storage/index: IO error") > 4
+                   or not all(map(is_process_running, pids)))
+
+    cluster.stop()
+    exited_indexes = [index for index in range(cluster.node_count)
+                      if os.strerror(errno.EAGAIN) in cluster.read_log(index)]
+    for index in exited_indexes:
+        # The fixture would report this expected crash.
+        (cluster.directory / f"log/node.{index}.log").unlink()
+    enlarge_file_systems(disks)
+    cluster.start()
+    assert read_file(cluster, "/file") == contents
+    check_known_issue(not exited_indexes, f"exited_indexes={exited_indexes}")
 
 
 def test_disks_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):

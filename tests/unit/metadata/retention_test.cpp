@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "test_partition.h"
 
 namespace quorumfs {
@@ -97,6 +98,17 @@ TEST_F(RetentionTest, EntriesOfTheEarlierFormatRetainNothing) {
     EXPECT_FALSE(is_readable());
   }
   EXPECT_EQ(get_statistics().file_count(), 0);
+}
+
+// A session stores the message, so a replay must give the text of the release that wrote the entry.
+TEST_F(RetentionTest, ReplayedWriteToAReplacedFileHasTheErrorOfRelease03) {
+  mutate_inode(make_create(kRootInodeId, "new"));
+  get_value(mutate(make_rename(kRootInodeId, "new", kRootInodeId, "file")));
+  command_format = kLegacyPartitionCommandFormat;
+  const auto result = mutate(make_append(file, make_extent(10, 0)));
+  ASSERT_TRUE(is_error(result, ErrorCode::kFileGone));
+  check_known_issue(result.error().message.ends_with("was replaced by a rename"),
+                    "replicas-differ-after-0.3.0", result.error().message);
 }
 
 }  // namespace
