@@ -6,7 +6,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kSearchInterval = 150ms;
-// A write that starts this soon after the end of another may have waited for it.
+// A write that starts this soon after the end of another, or within half of the other's duration,
+// may have waited for it. On a busy machine, the woken thread first waits for a core.
 constexpr Duration kMaxWakeUpDuration = 20ms;
 constexpr Duration kFileStateLifetime = 3s;
 // This fraction of a write's timeout covers the variation of its duration.
@@ -19,15 +20,20 @@ QueuedWriteMonitor::RunningWrite::RunningWrite(QueuedWriteMonitor& monitor, Inod
     : monitor_(monitor), inode_id_(inode_id), start_time_(monitor.runtime_.get_time()) {
   FileState& file = monitor.files_[inode_id];
   const pid_t previous_id = std::exchange(file.last_thread_id, thread_id);
-  if (previous_id != 0 && previous_id != thread_id &&
-      start_time_ <= file.activity_time + kMaxWakeUpDuration) {
+  const Duration previous_duration = file.recent_durations[1];
+  const TimePoint previous_start_time = file.activity_time - previous_duration;
+  const bool follows_directly =
+      previous_id != 0 &&
+      start_time_ <= file.activity_time + std::max(kMaxWakeUpDuration, previous_duration / 2);
+  if (follows_directly && previous_id != thread_id) {
     file.is_contended = true;
-    // No search ran during the previous write, behind which other threads may have waited too.
+    // No search ran during the previous thread's writes, behind which others may have waited too.
     if (!monitor.has_waiters()) {
-      monitor.min_unseen_start_time_ =
-          std::min(monitor.min_unseen_start_time_, file.activity_time - file.recent_durations[1]);
+      monitor.min_unseen_start_time_ = std::min(monitor.min_unseen_start_time_, file.lock_time);
+      monitor.previous_holder_id_ = previous_id;
     }
   }
+  file.lock_time = follows_directly && previous_id == thread_id ? previous_start_time : start_time_;
   file.activity_time = start_time_;
   ++file.running_count;
   monitor.waiters_.erase(thread_id);
@@ -70,9 +76,8 @@ std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
   std::set<InodeId> inode_ids;
   std::set<pid_t> session_ids;
   for (auto& [inode_id, file] : files_) {
-    if (!std::exchange(file.is_contended, false) && !(file.running_count > 0 && has_waiters())) {
-      continue;
-    }
+    // A search between two writes of the file must find its waiters too, or it loses their ages.
+    if (!std::exchange(file.is_contended, false) && !has_waiters()) continue;
     inode_ids.insert(inode_id);
     session_ids.insert(get_process_session_id(file.last_thread_id));
   }
@@ -88,15 +93,26 @@ Task<void> QueuedWriteMonitor::run_searches() {
   while (!files_.empty()) {
     co_await runtime_.sleep_for(kSearchInterval);
     const TimePoint now = runtime_.get_time();
-    const TimePoint start_time =
+    const TimePoint min_start_time =
         std::min(now - kSearchInterval, std::exchange(min_unseen_start_time_, kNoDeadline));
     std::vector<BlockedWrite> writes;
     if (std::set<pid_t> session_ids = collect_session_ids(); !session_ids.empty())
       writes = co_await context_.caller_inspector.list_blocked_writes(std::move(session_ids));
+    // A waiter that the kernel has woken does not sleep, but may still wait for a core.
+    for (const auto& [thread_id, waiter] : decltype(waiters_)(waiters_)) {
+      std::vector<BlockedWrite> known_write{waiter.write};
+      if (std::ranges::count(writes, waiter.write) == 0 &&
+          co_await context_.caller_inspector.has_unfinished_write(waiter.write.call,
+                                                                  std::move(known_write))) {
+        writes.push_back(waiter.write);
+      }
+    }
     const auto old_waiters = std::exchange(waiters_, {});
     for (const BlockedWrite& write : writes) {
       const auto old = old_waiters.find(write.call.thread_id);
       const bool is_known = old != old_waiters.end() && old->second.write == write;
+      const TimePoint start_time =
+          write.call.thread_id == previous_holder_id_ ? now - kSearchInterval : min_start_time;
       waiters_[write.call.thread_id] = is_known ? old->second : Waiter{write, start_time};
     }
     absl::erase_if(files_, [&](const auto& entry) {

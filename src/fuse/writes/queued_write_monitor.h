@@ -45,6 +45,9 @@ class QueuedWriteMonitor {
     pid_t last_thread_id = 0;
     // Of the last start or end of a write.
     TimePoint activity_time;
+    // The start of the last write, or of the one before if its thread has kept the kernel's lock
+    // for both. The kernel hands the lock to a waiter after that waiter has missed it once.
+    TimePoint lock_time;
     // Since the last search, a write has directly followed that of another thread.
     bool is_contended = false;
     std::array<Duration, 2> recent_durations{};
@@ -65,6 +68,8 @@ class QueuedWriteMonitor {
   absl::flat_hash_map<pid_t, Waiter> waiters_;
   // The earliest time at which a call that the next search finds may have begun.
   TimePoint min_unseen_start_time_ = kNoDeadline;
+  // The thread that was writing at that time, and so was not waiting.
+  pid_t previous_holder_id_ = 0;
   TaskScope tasks_;
 };
 

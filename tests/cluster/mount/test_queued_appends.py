@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -16,12 +17,16 @@ from test_system_calls import APPEND_FLAGS
 WRITER_COUNT = 16
 
 
+def set_disk_delay(cluster, delay_ms):
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", delay_ms)
+
+
 @pytest.fixture
 def slow_cluster(start_cluster):
     cluster = start_cluster(node_count=14)
     (cluster.mounts[0] / "first").write_bytes(b"opens a segment")
-    for index in range(14):
-        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 200)
+    set_disk_delay(cluster, 200)
     return cluster
 
 
@@ -57,14 +62,49 @@ def test_concurrent_appends_on_slow_disks_meet_the_deadline(slow_cluster, shares
     check_known_issue(max_seconds <= WRITE_DEADLINE_SECONDS, f"an append took {max_seconds:.2f} s")
 
 
+def append_line(descriptor):
+    return time_write(descriptor, b"line\n")
+
+
+def measure_slowest_acknowledgement(path, first_calls):
+    """Start `first_calls` in order, and return the longest successful append behind them."""
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path, APPEND_FLAGS))
+                       for _ in range(WRITER_COUNT)]
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            futures = []
+            for call in first_calls:
+                futures.append(executor.submit(call, descriptors.pop()))
+                time.sleep(0.03)
+            results = list(executor.map(append_line, descriptors))
+    for future in futures:
+        future.result()
+    assert {error_number for error_number, _ in results} <= {0, errno.EIO}
+    return max((seconds for error_number, seconds in results if error_number == 0), default=0)
+
+
+def test_queued_appends_keep_their_age_while_no_write_runs(slow_cluster):
+    calls = [append_line, append_line, lambda descriptor: os.fchmod(descriptor, 0o600)]
+    path = slow_cluster.mounts[0] / "log"
+    assert measure_slowest_acknowledgement(path, calls) <= WRITE_DEADLINE_SECONDS
+
+
+def test_age_of_queued_appends_covers_two_writes_of_the_first_thread(slow_cluster):
+    # Each append waits for two syncs, so the fifth would end after 2.1 s.
+    set_disk_delay(slow_cluster, 210)
+    calls = [lambda descriptor: [append_line(descriptor) for _ in range(2)]]
+    path = slow_cluster.mounts[0] / "log"
+    assert measure_slowest_acknowledgement(path, calls) <= WRITE_DEADLINE_SECONDS
+
+
 def test_appends_that_wait_for_a_mutex_of_their_program_do_not_count_as_queued(slow_cluster):
     mutex = threading.Lock()
 
-    def append_line(descriptor):
+    def append_with_mutex(descriptor):
         with mutex, contextlib.suppress(OSError):
             return os.write(descriptor, b"line\n")
 
     with open_descriptor(slow_cluster.mounts[0] / "log", APPEND_FLAGS) as descriptor, \
             ThreadPoolExecutor(WRITER_COUNT) as executor:
-        assert any(list(executor.map(append_line, [descriptor] * 8)))
+        assert any(list(executor.map(append_with_mutex, [descriptor] * 8)))
     assert "wait for this file in the kernel" not in slow_cluster.read_log(0, role="client")
