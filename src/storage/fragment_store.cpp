@@ -222,6 +222,10 @@ Task<Result<void>> FragmentStore::delete_fragments(std::vector<FragmentKey> keys
 }
 
 Task<Result<void>> FragmentStore::discard_blocks(FragmentKey key, RangeSet blocks) {
+  // This hole is beyond the end of the file. Without support for holes, no block counts as free.
+  const RangeSet absent_block({kMaxFragmentLength, kMaxFragmentLength + kBlockLength});
+  QFS_CO_RETURN_IF_ERROR(
+      co_await disk_.run([&] { return punch_fragment_file(disk_, key, absent_block); }));
   QFS_CO_ASSIGN_OR_RETURN(const std::vector<FragmentPointer> fragments,
                           co_await load_fragments({key}));
   const FragmentPointer& fragment = fragments.front();

@@ -2,9 +2,10 @@
 
 import contextlib
 import os
+import subprocess
 import time
 
-from administration import find_node, run_node
+from administration import check_snapshots_and_mirrors, find_node, run_node
 from local_cluster import wait_until
 
 NODE_COUNT = 14
@@ -19,7 +20,10 @@ def count_allocated_bytes(cluster):
 
 @contextlib.contextmanager
 def run_full_cluster(start_cluster):
-    """Yields the cluster, and the contents of its files by path, after a third is deleted."""
+    """Yields the cluster, and the contents of its files by path, after a third is deleted.
+
+    `cluster.node_processes` has the process of each node by its name.
+    """
     cluster = start_cluster(node_count=NODE_COUNT, settings={
         "storage.capacity_bytes": CAPACITY_BYTES, "maintenance.compaction": False})
     contents = {cluster.mounts[0] / str(index): os.urandom(700_000) for index in range(30)}
@@ -30,11 +34,12 @@ def run_full_cluster(start_cluster):
     cluster.run_command("gc", "run")
     used_bytes = find_node(cluster, "node.0")["used_bytes"]
     cluster.kill_nodes(range(NODE_COUNT))
+    cluster.node_processes = {}
     with contextlib.ExitStack() as stack:
         for path in cluster.directory.glob("config/node.*.toml"):
             path.write_text(path.read_text().replace(
                 f"capacity_bytes = {CAPACITY_BYTES}", f"capacity_bytes = {used_bytes}"))
-            stack.enter_context(run_node(path))
+            cluster.node_processes[path.stem] = stack.enter_context(run_node(path))
         wait_until(lambda: cluster.run_command("backfill", "wait", check=False).returncode == 0)
         wait_until(lambda: all(node["is_full"] for node in cluster.get_report("status")["nodes"]))
         for path in list(contents)[::3]:
@@ -54,6 +59,25 @@ def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
             assert path.read_bytes() == data
 
 
+def test_garbage_counts_as_used_on_a_file_system_without_holes(start_cluster):
+    with run_full_cluster(start_cluster) as (cluster, contents):
+        used_bytes = find_node(cluster, "node.0")["used_bytes"]
+        paths = [f"--trace-path={path}" for path in cluster.directory.glob("node.0/**/fragments/*/*")]
+        with subprocess.Popen(
+                ["strace", "-f", "-o", "/dev/null", "--inject=fallocate:error=EOPNOTSUPP", *paths,
+                 "-p", str(cluster.node_processes["node.0"].pid)], stderr=subprocess.PIPE) as strace:
+            try:
+                assert b"attached" in strace.stderr.readline()
+                cluster.run_command("gc", "run", check=False)
+                wait_until(lambda: find_node(cluster, "node.1")["used_bytes"] < 0.8 * used_bytes)
+                cluster.run_command("backfill", "wait")
+                assert find_node(cluster, "node.0")["used_bytes"] > 0.95 * used_bytes
+            finally:
+                strace.terminate()
+        for path, data in contents.items():
+            assert path.read_bytes() == data
+
+
 def test_restored_seal_of_freed_blocks_is_no_loss_of_a_later_backup(start_cluster, tmp_path):
     with run_full_cluster(start_cluster) as (cluster, _):
         time.sleep(EXTENT_REMOVAL_SECONDS)
@@ -64,4 +88,4 @@ def test_restored_seal_of_freed_blocks_is_no_loss_of_a_later_backup(start_cluste
         cluster.run_command("backfill", "wait")
         cluster.run_command("admin", "backup", tmp_path / "later")
         cluster.run_command("backfill", "wait", "--timeout", 40)
-        cluster.run_command("fsck")
+        check_snapshots_and_mirrors(cluster)

@@ -182,10 +182,11 @@ class LocalFile final : public File {
   }
 
   Result<void> punch_hole(uint64_t offset, uint64_t length) override {
-    return check_system_call(
-        ::fallocate(descriptor_.get_number(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
-                    length),
-        "fallocate", path_);
+    const int status = ::fallocate(descriptor_.get_number(),
+                                   FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length);
+    if (status != 0 && errno == EOPNOTSUPP)
+      return make_error(ErrorCode::kNotSupported, "the file system of {} has no holes", path_);
+    return check_system_call(status, "fallocate", path_);
   }
 
   Result<void> sync() override {

@@ -22,7 +22,10 @@ Task<Result<void>> shrink_sealed_ranges(const LeaderContext& context,
   proto::SegmentUpdate update = make_segment_update(segment_id);
   *update.mutable_seal()->mutable_ranges() = ranges.get_difference(blocks).to_proto();
   *update.mutable_seal()->mutable_checked_locations() = record.layout().locations();
-  QFS_CO_RETURN_IF_ERROR(co_await context.propose_update(std::move(update)));
+  std::vector<proto::SegmentUpdate> updates{std::move(update)};
+  // The segment stays pending, so the check of any leader finishes the discard.
+  updates.emplace_back(make_segment_update(segment_id)).mutable_report_damage();
+  QFS_CO_RETURN_IF_ERROR(co_await context.propose_updates(std::move(updates)));
   const auto updated = context.table.find_segment(segment_id);
   if (updated && get_sealed_fragment_bytes(*updated) == ranges.get_total_length())
     co_return make_error(ErrorCode::kConflict, "the locations changed before the seal");
@@ -52,6 +55,8 @@ Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context,
 
 Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
                                   RangeSet blocks) {
+  // A later backup would count sealed ranges that the nodes lack as its lost data.
+  QFS_CO_RETURN_IF_ERROR(co_await shrink_sealed_ranges(context, record, blocks));
   const proto::SegmentLayout& layout = record.layout();
   const auto send_request = [&](size_t index) -> Task<Result<void>> {
     const proto::FragmentLocation& location = layout.locations(static_cast<int>(index));
@@ -62,14 +67,31 @@ Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRe
     *request.mutable_fragment() = make_fragment_id(layout.segment_id(), location.shard_index());
     request.set_lineage(context.replica.get_status().lineage());
     *request.mutable_ranges() = blocks.to_proto();
-    QFS_CO_RETURN_IF_ERROR(co_await context.rpc_client.call(
-        *peer, kDiscardBlocks, request, context.runtime.get_time() + kDiscardTimeout));
+    const Result<proto::Empty> response = co_await context.rpc_client.call(
+        *peer, kDiscardBlocks, request, context.runtime.get_time() + kDiscardTimeout);
+    // A node whose file system cannot punch holes keeps the blocks.
+    if (!has_error(response, ErrorCode::kNotSupported)) QFS_CO_RETURN_IF_ERROR(response);
     co_return {};
   };
-  QFS_CO_RETURN_IF_ERROR(
-      co_await run_until_error(layout.locations_size(), kMaxLocationCount, send_request));
-  // Until then the segment is sparse, so any leader repeats an unfinished discard.
-  co_return co_await shrink_sealed_ranges(context, record, blocks);
+  co_return co_await run_until_error(layout.locations_size(), kMaxLocationCount, send_request);
+}
+
+Task<Result<void>> finish_discard(const LeaderContext& context, proto::SegmentRecord record,
+                                  const SegmentSnapshot& snapshot) {
+  if (!record.is_sealed() || record.damage_stamp() == 0 ||
+      context.table.get_header().has_stale_locations() || !can_discard_blocks(context, record)) {
+    co_return {};
+  }
+  QFS_CO_ASSIGN_OR_RETURN(RangeSet kept_ranges, RangeSet::from_proto(record.sealed_ranges()));
+  kept_ranges.add(snapshot.get_ranges_with_possible_shards(kDataShardCount));
+  const RangeSet remaining_ranges =
+      snapshot.get_ranges_with_shards(1).get_difference(get_overlapping_blocks(kept_ranges));
+  if (remaining_ranges.empty()) co_return {};
+  QFS_CO_ASSIGN_OR_RETURN(RangeSet blocks,
+                          co_await list_unreferenced_blocks(context, record.layout().segment_id()));
+  blocks = blocks.get_intersection(get_overlapping_blocks(remaining_ranges));
+  if (blocks.empty()) co_return {};
+  co_return co_await discard_blocks(context, std::move(record), std::move(blocks));
 }
 
 }  // namespace quorumfs

@@ -4,6 +4,7 @@
 
 #include "common/range_set.h"
 #include "maintenance/leader_context.h"
+#include "maintenance/repair/segment_snapshot.h"
 
 namespace quorumfs {
 
@@ -15,9 +16,15 @@ bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord
 // reference. Errors: those of the reference queries.
 Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context, SegmentId segment_id);
 
-// Removes `blocks` from all locations, and then from the sealed ranges. No backup may hold the
+// Removes `blocks` from the sealed ranges, and then from all locations. No backup may hold the
 // segment, and no check of it may run meanwhile. Errors: those of the proposal and the calls.
 Task<Result<void>> discard_blocks(const LeaderContext& context, proto::SegmentRecord record,
                                   RangeSet blocks);
+
+// Discards the unreferenced blocks of a pending segment that are outside its sealed ranges and on
+// too few nodes to be read, also by a backup. All nodes must have answered `snapshot`.
+// Errors: those of the two functions above.
+Task<Result<void>> finish_discard(const LeaderContext& context, proto::SegmentRecord record,
+                                  const SegmentSnapshot& snapshot);
 
 }  // namespace quorumfs

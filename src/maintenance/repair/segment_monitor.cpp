@@ -498,6 +498,9 @@ Task<std::optional<Duration>> SegmentMonitor::check_segment(SegmentId segment_id
   // A seal resolves the damage report, unless the segment is incomplete.
   if (is_closed &&
       (is_complete(assessment) ? !health.is_suspect : can_retire_locations(*record, assessment))) {
+    if (is_complete(assessment) &&
+        !co_await finish_discard(context_, *record, *assessment.snapshot))
+      co_return context_.options.check_interval* kStalledIntervalFactor;
     co_await seal_segment(*record, assessment);
     current = context_.table.find_segment(segment_id);
     health.is_sealed = current && current->is_sealed();
@@ -624,8 +627,8 @@ Task<void> SegmentMonitor::seal_segment(const proto::SegmentRecord& record,
                                         const SegmentAssessment& assessment) {
   const RangeSet sealed_ranges = RangeSet::from_proto(record.sealed_ranges()).value_or(RangeSet());
   RangeSet ranges = assessment.recoverable_ranges;
-  // In a complete segment, no file or backup refers to a sealed range that is on no node. An
-  // interrupted discard leaves such ranges, and so does a rollback across one.
+  // In a complete segment, no file or backup refers to a sealed range that is on no node. A
+  // rollback across a discard leaves such ranges.
   const bool may_shrink = is_complete(assessment) && !record.is_retained() &&
                           !context_.table.get_header().has_stale_locations();
   ranges.add(may_shrink ? sealed_ranges.get_intersection(

@@ -134,6 +134,10 @@ class ExhaustedReserveTest : public MaintenanceFixture {
     for (size_t i = 0; i < (6 << 20) / write_length; ++i)
       append_to_file(std::to_string(i % 3), write_length);
     close_segments();
+    limit_free_space(free_percent);
+  }
+
+  void limit_free_space(uint64_t free_percent) {
     stored_bytes_ = get_stored_bytes();
     SimulatedDisk& disk = cluster_->get_host(kMetadataNodeCount).get_disk();
     const DiskUsage usage = get_value(disk.get_usage());
@@ -177,6 +181,17 @@ TEST_F(ExhaustedReserveTest, SegmentThatExceedsTheReserveOfAFullClusterIsCompact
   expect_recovery();
 }
 
+TEST_F(ExhaustedReserveTest, LargeSegmentThatExceedsTheReserveIsCompactedWithTheDefaultOptions) {
+  start_cluster(kShardCount);
+  for (int i = 0; i < 60; ++i) append_to_file(std::to_string(i % 3), 256 << 10);
+  get_value(run_reclamation());
+  simulator_.run_for(30s);
+  limit_free_space(/*free_percent=*/10);
+  remove_file("0");
+  simulator_.run_for(5min);
+  expect_recovery();
+}
+
 TEST_F(ExhaustedReserveTest, SegmentWithoutAnUnreferencedBlockIsCompactedInParts) {
   fill_cluster(20'000, /*free_percent=*/10);
   remove_file("0");
@@ -196,19 +211,41 @@ TEST_F(ExhaustedReserveTest, GarbageIsFreedWhileANodeIsDead) {
   expect_recovery();
 }
 
-TEST_F(ExhaustedReserveTest, DiscardThatANodeMissesIsRepeatedByTheNextLeader) {
-  fill_cluster(256 << 10, /*free_percent=*/0);
-  const PartitionId owner = get_segment_owner(get_inspection("1").extents.at(0).segment_id());
-  const int leader_index = get_leader_index(owner);
-  remove_file("0");
-  simulator_.block_link(fmt::format("node.{}", leader_index),
-                        fmt::format("node.{}", kMetadataNodeCount));
-  std::ignore = run_reclamation();
-  ASSERT_LT(get_stored_bytes(), stored_bytes_ * 9 / 10);
-  crash_nodes({leader_index});
-  simulator_.unblock_all_links();
-  start_nodes({leader_index});
-  simulator_.run_for(30s);
+class MissedDiscardTest : public ExhaustedReserveTest {
+ protected:
+  MissedDiscardTest() {
+    fill_cluster(256 << 10, /*free_percent=*/0);
+    const PartitionId owner = get_segment_owner(get_inspection("1").extents.at(0).segment_id());
+    leader_index_ = get_leader_index(owner);
+    remove_file("0");
+    simulator_.block_link(fmt::format("node.{}", leader_index_),
+                          fmt::format("node.{}", kMetadataNodeCount));
+    std::ignore = run_reclamation();
+    EXPECT_LT(get_stored_bytes(), stored_bytes_ * 9 / 10);
+  }
+
+  void restart_leader_and_unblock_link() {
+    crash_nodes({leader_index_});
+    simulator_.unblock_all_links();
+    start_nodes({leader_index_});
+    simulator_.run_for(30s);
+  }
+
+  int leader_index_ = 0;
+};
+
+TEST_F(MissedDiscardTest, DiscardThatANodeMissesIsRepeatedByTheNextLeader) {
+  restart_leader_and_unblock_link();
+  expect_recovery();
+}
+
+TEST_F(MissedDiscardTest, BackupDuringADiscardHasNoUnavailableData) {
+  create_backup();
+  restart_leader_and_unblock_link();
+  EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+  EXPECT_TRUE(is_ok(wait_for_backfill(1min)));
+  EXPECT_EQ(get_status().unavailable_bytes(), 0);
+  EXPECT_TRUE(are_backups_intact());
   expect_recovery();
 }
 
