@@ -24,16 +24,15 @@ Result<void> install_stored_map(Disk& disk, ClusterView& view) {
 
 }  // namespace
 
-MapCache::MapCache(Runtime& runtime, Disk& disk, ClusterView& view)
-    : runtime_(runtime), disk_(disk), view_(view), scope_(runtime) {}
+MapCache::MapCache(Runtime& runtime, std::vector<Disk*> disks, ClusterView& view)
+    : runtime_(runtime), disks_(std::move(disks)), view_(view), scope_(runtime) {}
 
-Result<void> MapCache::load_map(const std::vector<Disk*>& disks) {
-  QFS_RETURN_IF_ERROR(install_stored_map(disk_, view_));
+Result<void> MapCache::load_map() {
+  QFS_RETURN_IF_ERROR(install_stored_map(*disks_.front(), view_));
   saved_version_ = view_.get_map()->version();
-  // Another disk may have been the first one in an earlier run.
-  for (Disk* disk : disks) {
-    if (disk != &disk_) QFS_RETURN_IF_ERROR(install_stored_map(*disk, view_));
-  }
+  // Another disk may have been the first working one in an earlier run.
+  for (size_t index = 1; index < disks_.size(); ++index)
+    QFS_RETURN_IF_ERROR(install_stored_map(*disks_[index], view_));
   scope_.spawn(save_new_versions());
   return {};
 }
@@ -42,10 +41,13 @@ Task<Result<void>> MapCache::save_map() {
   const std::optional<Semaphore::Permit> permit = co_await file_mutex_.acquire();
   const std::shared_ptr<const proto::ClusterMap> map = view_.get_map();
   if (map->version() == saved_version_) co_return {};
-  QFS_CO_RETURN_IF_ERROR(
-      co_await disk_.run([&] { return write_record_file(disk_, kMapPath, *map); }));
-  saved_version_ = map->version();
-  co_return {};
+  Result<void> result;
+  for (Disk* disk : disks_) {
+    result = co_await disk->run([&] { return write_record_file(*disk, kMapPath, *map); });
+    if (result) break;
+  }
+  if (result) saved_version_ = map->version();
+  co_return result;
 }
 
 Task<void> MapCache::save_new_versions() {

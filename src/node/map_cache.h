@@ -12,19 +12,19 @@ inline constexpr const char* kMapPath = "cluster_map";
 // serve clients after a restart, before the controller has a leader.
 class MapCache {
  public:
-  MapCache(Runtime& runtime, Disk& disk, ClusterView& view);
+  MapCache(Runtime& runtime, std::vector<Disk*> disks, ClusterView& view);
 
-  // Installs the newest map of `disks` in the view, and from then on stores new versions in the
+  // Installs the newest map of the disks in the view, and from then on stores new versions in the
   // background. A damaged file is ignored. Blocks. Errors: kUnsupportedVersion.
-  Result<void> load_map(const std::vector<Disk*>& disks);
-  // Returns once the view's present map is durable.
+  Result<void> load_map();
+  // Returns once the view's present map is durable on the first disk that accepts it.
   Task<Result<void>> save_map();
 
  private:
   Task<void> save_new_versions();
 
   Runtime& runtime_;
-  Disk& disk_;
+  const std::vector<Disk*> disks_;
   ClusterView& view_;
   uint64_t saved_version_ = 0;
   Semaphore file_mutex_{1};

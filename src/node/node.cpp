@@ -44,7 +44,7 @@ Node::Node(NodeEnvironment environment, NodeOptions options, NodeIdentity identi
                   make_node_hello(options_.max_feature_version)),
       rpc_server_(environment_.runtime, environment_.network, identity_.node_id),
       group_client_(rpc_client_, view_),
-      map_cache_(environment_.runtime, get_metadata_disk(), view_),
+      map_cache_(environment_.runtime, identity_.disks, view_),
       disk_prober_(environment_.runtime, identity_.disks),
       damage_reporter_(environment_.runtime, group_client_) {}
 
@@ -52,7 +52,7 @@ Node::~Node() { rpc_server_.stop(); }
 
 Task<Result<void>> Node::start_roles() {
   view_.set_cluster_version_handler(std::bind_front(&Node::handle_cluster_version, this));
-  QFS_CO_RETURN_IF_ERROR(map_cache_.load_map(identity_.disks));
+  QFS_CO_RETURN_IF_ERROR(map_cache_.load_map());
   had_fragments_without_map_ =
       view_.get_map()->version() == 0 && may_hold_fragments(environment_.disks);
   if (options_.has_storage_role) {

@@ -24,7 +24,8 @@ struct Rights {
 // Each credential's client runs on the host of its name.
 class CredentialTest : public VolumeFixture {
  protected:
-  explicit CredentialTest(uint64_t seed = 1) : VolumeFixture(seed) {
+  explicit CredentialTest(uint64_t seed = 1, SimulatedCluster::Options options = {})
+      : VolumeFixture(seed, std::move(options)) {
     for (const std::string path : {"/show", "/show/nested", "/other"}) add_volume(path);
     show_id = get_attributes("/show").handle.inode_id;
     other_id = get_attributes("/other").handle.inode_id;
@@ -254,6 +255,25 @@ TEST_F(CredentialTest, ConfirmedRevocationSurvivesACrashOfAnIsolatedNode) {
   get_value(revoke_name("guest"));
   const int node_index = cluster.get_node_count() - 1;
   cluster.crash_node(node_index);
+  isolate_node(node_index);
+  get_value(cluster.start_node(node_index));
+  simulator.run_for(3s);
+  EXPECT_EQ(get_node_error(node_index, kGetNodeTime), ErrorCode::kUnauthenticated);
+}
+
+class TwoDiskCredentialTest : public CredentialTest {
+ protected:
+  TwoDiskCredentialTest() : CredentialTest(1, {.disks_per_node = 2}) {}
+};
+
+TEST_F(TwoDiskCredentialTest, NodeWithAFailedFirstDiskStoresARevocation) {
+  connect_guest({});
+  const int node_index = cluster.get_node_count() - 1;
+  cluster.get_host(node_index).get_disk(0).fail_after(0);
+  EXPECT_TRUE(is_ok(revoke_name("guest")));
+  cluster.crash_node(node_index);
+  // The disk works again, and has the older map.
+  cluster.get_host(node_index).get_disk(0).lose_power();
   isolate_node(node_index);
   get_value(cluster.start_node(node_index));
   simulator.run_for(3s);
