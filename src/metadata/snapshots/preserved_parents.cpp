@@ -4,13 +4,14 @@
 
 namespace quorumfs {
 
-void update_preserved_parents(GroupStore& store, const proto::InodeAttributes& directory,
-                              SnapshotId stamp) {
-  const std::string key = encode_key(keys::kInodeTag, directory.inode_id());
+void update_preserved_inodes(GroupStore& store, const proto::InodeAttributes& inode,
+                             SnapshotId stamp,
+                             const std::function<void(proto::InodeAttributes&)>& change) {
+  const std::string key = encode_key(keys::kInodeTag, inode.inode_id());
   std::vector<std::pair<std::string, RowLifetime>> versions;
   scan_preserved_rows(store, make_preserved_key(key, stamp + 1),
                       make_preserved_key(key, UINT64_MAX), [&](const PreservedRow& row) {
-                        if (row.lifetime.volume_id == directory.volume_id())
+                        if (row.lifetime.volume_id == inode.volume_id())
                           versions.emplace_back(row.value, row.lifetime);
                         return true;
                       });
@@ -20,7 +21,7 @@ void update_preserved_parents(GroupStore& store, const proto::InodeAttributes& d
     proto::InodeRecord record;
     QFS_CHECK(record.ParseFromString(value));
     record.set_birth_id(lifetime.birth_id);
-    record.mutable_attributes()->set_parent_id(directory.parent_id());
+    change(*record.mutable_attributes());
     put_preserved_row(store, {key, record.SerializeAsString(), lifetime});
   }
 }

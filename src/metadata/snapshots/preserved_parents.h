@@ -4,9 +4,10 @@
 
 namespace quorumfs {
 
-// Gives the preserved versions of `directory` its present parent in all snapshots after `stamp`.
-// The entries of a move have the coordinator's stamp, and this partition may have cut since.
-void update_preserved_parents(GroupStore& store, const proto::InodeAttributes& directory,
-                              SnapshotId stamp);
+// Applies `change` to the preserved versions of `inode` in all snapshots after `stamp`. The entries
+// of a move or a link have the coordinator's stamp, and this partition may have cut since.
+void update_preserved_inodes(GroupStore& store, const proto::InodeAttributes& inode,
+                             SnapshotId stamp,
+                             const std::function<void(proto::InodeAttributes&)>& change);
 
 }  // namespace quorumfs

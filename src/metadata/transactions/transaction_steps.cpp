@@ -198,11 +198,20 @@ void commit_step(PartitionTables& tables, const proto::Transaction& transaction,
       step.kind() == Step::SET_ATTRIBUTES && !authorize_change(operation, mutation, inode);
   *step.mutable_attributes() = is_refused ? export_attributes(inode.get_record())
                                           : operation.apply_change(mutation, inode)->attributes();
-  if (step.kind() == Step::MOVE_INODE && S_ISDIR(step.attributes().mode()) &&
-      tables.has_feature(kCorrectionsFeature)) {
-    update_preserved_parents(
-        tables.store, step.attributes(),
-        tables.snapshots.get_stamp(step.attributes().volume_id(), transaction.cut_id()));
+  const proto::InodeAttributes& attributes = step.attributes();
+  const SnapshotId stamp = tables.snapshots.get_stamp(attributes.volume_id(), transaction.cut_id());
+  if (!tables.has_feature(kCorrectionsFeature) ||
+      stamp == tables.snapshots.get_stamp(attributes.volume_id())) {
+    return;
+  }
+  if (step.kind() == Step::MOVE_INODE && S_ISDIR(attributes.mode())) {
+    update_preserved_inodes(tables.store, attributes, stamp, [&](proto::InodeAttributes& version) {
+      version.set_parent_id(attributes.parent_id());
+    });
+  } else if (step.kind() == Step::ADD_LINK) {
+    update_preserved_inodes(tables.store, attributes, stamp, [](proto::InodeAttributes& version) {
+      version.set_link_count(version.link_count() + 1);
+    });
   }
 }
 

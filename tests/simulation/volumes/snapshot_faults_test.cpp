@@ -191,6 +191,40 @@ TEST_P(SnapshotFaultsTest, MovedDirectoryHasTheParentThatListsIt) {
   }
 }
 
+// A restore or a mirror looks for other names of a file only up to its link count.
+TEST_P(SnapshotFaultsTest, LinkCountCoversAllNamesOfAFile) {
+  worker_tasks.cancel_all();
+  const InodeId file_id =
+      get_value(run_task(client->create_file(directory_ids[0], "frame", CreateMode::kExclusive)))
+          .handle.inode_id;
+  const auto link_repeatedly = [&]() -> Task<void> {
+    for (size_t index = 0;; ++index) {
+      const InodeId directory_id = directory_ids[index % kPartitionCount];
+      get_value(co_await worker->create_hard_link(file_id, directory_id, "link"));
+      get_value(co_await worker->remove_file(directory_id, "link"));
+    }
+  };
+  TaskScope link_task(worker->get_runtime());
+  link_task.spawn(link_repeatedly());
+  const SnapshotReader reader(*client);
+  for (int index = 0; index < 100; ++index) {
+    const std::string name = std::to_string(index);
+    run_task(take_snapshot(name));
+    const SnapshotKey key{
+        volume_id, get_value(run_task(find_snapshot(*client, volume_id, name))).snapshot_id()};
+    uint32_t name_count = 1;
+    for (const InodeId directory_id : directory_ids)
+      name_count += run_task(reader.look_up_entry({key, directory_id}, "link")).has_value();
+    EXPECT_GE(get_value(run_task(reader.get_attributes({key, file_id}))).link_count, name_count)
+        << "snapshot " << name;
+    if (index > 0)
+      get_value(run_task(delete_snapshot(*client, volume_id, std::to_string(index - 1))));
+  }
+  link_task.cancel_all();
+  simulator.run_for(5s);
+  expect_consistent();
+}
+
 TEST_P(SnapshotFaultsTest, SnapshotSucceedsWhileEveryCheckOfTheCutIsSlow) {
   for (int index = 0; index < cluster.get_node_count(); ++index)
     cluster.get_host(index).set_network_delay(30ms);
