@@ -1,4 +1,4 @@
-"""Two `snapshot restore` commands have the same destination."""
+"""A `snapshot restore` has the same destination as another command."""
 
 import subprocess
 
@@ -23,3 +23,32 @@ def test_running_restore_holds_its_snapshot(start_cluster):
     if deletion.returncode != 0:
         assert "busy" in deletion.stderr
         cluster.run_command("snapshot", "delete", "/show", "monday")
+
+
+def test_hold_of_a_killed_restore_resumes_only_its_own_copy(start_cluster):
+    cluster = start_cluster(node_count=14)
+    root = cluster.mounts[0]
+    cluster.run_command("volume", "create", "/show")
+    (root / "show").joinpath(*["d"] * 40).mkdir(parents=True)
+    (root / "show/frame").write_text("monday")
+    cluster.run_command("snapshot", "create", "/show", "monday")
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 100)
+    arguments = ["snapshot", "restore", "/show", "monday", ".", "/copy", "--resume"]
+    with subprocess.Popen([BINARY, *arguments, "--config", cluster.config_path]) as run:
+        wait_until((root / "copy/d").exists)
+        run.kill()
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 0)
+    cluster.run_command("mv", "/copy", "/partial")
+    cluster.run_command("mkdir", "/copy")
+    cluster.run_command("put", "-", "/copy/frame", input="newer")
+    assert "no unfinished restore" in cluster.run_command(*arguments, check=False).stderr
+    assert (root / "copy/frame").read_text() == "newer"
+
+    cluster.run_command("rm", "-r", "/copy")
+    cluster.run_command("mv", "/partial", "/copy")
+    cluster.run_command(*arguments)
+    assert (root / "copy/frame").read_text() == "monday"
+    assert (root / "copy").joinpath(*["d"] * 40).is_dir()
+    cluster.run_command("snapshot", "delete", "/show", "monday")
