@@ -24,4 +24,12 @@ Converting the orphan to the root volume would change its own volume's snapshots
 
 ## Cost
 
-An operator must look into each volume. An orphan whose volume has lost its root still goes to the root volume.
+An operator must look into each volume.
+
+## A volume that has lost its root
+
+Its orphans still went to the root volume (`orphan-of-lost-volume`). The repair now creates the root again, with its old id and mode 0700, and scans a second time to give it a parent or a name.
+An entry that named the lost root is then valid again. The test is `test_lost_root_of_a_volume_with_orphans_is_created_again`.
+
+This does not help below version 3, or if the recovery undoes a conversion, so that the root exists as an ordinary directory. The orphan's whole tree would have to move to a volume that has snapshots, which a conversion refuses for good reason.
+The conversion can be repeated, and the orphan moved into the volume.

@@ -70,14 +70,23 @@ class NamespaceRepair {
     // names of the inodes below each inode_id_limit are constant during the scan.
     QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster_));
     QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
+    QFS_CO_RETURN_IF_ERROR(co_await apply_corrections(plan));
+    if (has_created_root_) {
+      // The new root needs a name or a parent.
+      QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan root_plan, co_await scan_and_plan_corrections());
+      QFS_CO_RETURN_IF_ERROR(co_await apply_corrections(root_plan));
+    }
+    co_return co_await correct_volumes(/*have_names_changed=*/!plan.empty());
+  }
+
+  Task<Result<void>> apply_corrections(const CorrectionPlan& plan) {
     auto next_correction = plan.begin();
     const auto apply_next_correction = [&](size_t) {
       const auto& [inode_id, correction] = *next_correction++;
       return apply_correction(inode_id, correction);
     };
-    QFS_CO_RETURN_IF_ERROR(
-        co_await run_until_error(plan.size(), kConcurrentCorrectionCount, apply_next_correction));
-    co_return co_await correct_volumes(/*have_names_changed=*/!plan.empty());
+    co_return co_await run_until_error(plan.size(), kConcurrentCorrectionCount,
+                                       apply_next_correction);
   }
 
   // Makes the catalog and the flags of the entries agree with the inodes.
@@ -182,6 +191,11 @@ class NamespaceRepair {
     co_return {};
   }
 
+  bool is_root_lost(VolumeId volume_id) const {
+    const auto root = names_.get_inodes().find(get_volume_root_id(volume_id));
+    return (root == names_.get_inodes().end() || !root->second.inode) && !is_new_inode(volume_id);
+  }
+
   // An orphan keeps its volume, so the snapshots of any other volume would lack its inode.
   VolumeId choose_orphan_volume(InodeId inode_id) const {
     const NamespaceCheck::InodeStates& inodes = names_.get_inodes();
@@ -194,7 +208,8 @@ class NamespaceRepair {
     for (auto ancestor = root;
          ancestor != inodes.end() && ancestor_ids.insert(ancestor->first).second;)
       ancestor = inodes.find(ancestor->second.last_entry.directory_id);
-    const bool is_usable = has_root && !ancestor_ids.contains(inode_id) &&
+    const bool is_usable = (has_root || is_root_lost(volume_id)) &&
+                           !ancestor_ids.contains(inode_id) &&
                            cluster_.view.check_feature(kCorrectionsFeature);
     return is_usable ? volume_id : kRootVolumeId;
   }
@@ -217,6 +232,11 @@ class NamespaceRepair {
       const InodeId root_id = get_volume_root_id(request.orphan_volume_id());
       QFS_CO_ASSIGN_OR_RETURN(const proto::CorrectNamespaceResponse response,
                               co_await send_correction(root_id, request));
+      if (is_root_lost(request.orphan_volume_id())) {
+        has_created_root_ = true;
+        cluster_.report_progress("The root of volume_id={} was lost, and is a new directory.",
+                                 request.orphan_volume_id());
+      }
       if (S_ISDIR(correction.file_type)) correction.parent_id = response.orphan_directory_id();
       cluster_.report_progress("Inode {0} had no path, and is now {1}/{2}/{0}.", inode_id,
                                root_id == kRootInodeId ? "" : names_.get_path(root_id),
@@ -247,6 +267,7 @@ class NamespaceRepair {
   // By partition.
   std::vector<proto::NamespaceStatus> statuses_;
   NamespaceCheck names_;
+  bool has_created_root_ = false;
 };
 
 }  // namespace

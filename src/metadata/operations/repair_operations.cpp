@@ -35,17 +35,30 @@ Result<void> apply_entry_step(PartitionTables& tables, const Step& step, int64_t
 }
 
 // Only root may enter it, because the directories that protected the orphans are unknown.
+proto::InodeAttributes make_private_directory(VolumeId volume_id, InodeId parent_id,
+                                              int64_t time_ns) {
+  auto attributes = make_initial_attributes(S_IFDIR | S_IRWXU, parent_id, time_ns);
+  attributes.set_volume_id(volume_id);
+  return attributes;
+}
+
+// Also creates the volume's root if a recovery has lost it. A later correction sets its parent.
 Result<InodeId> find_or_create_orphan_directory(PartitionTables& tables, VolumeId volume_id,
                                                 uint64_t repair_id, int64_t time_ns) {
   const InodeId root_id = get_volume_root_id(volume_id);
   proto::InodeRecord buffer;
+  if (tables.inodes.find_inode(root_id, buffer) == nullptr &&
+      tables.inodes.is_known_gone({root_id, 0})) {
+    InodeUpdate::create_inode(tables, make_private_directory(volume_id, kRootInodeId, time_ns),
+                              root_id);
+  }
   QFS_RETURN_IF_ERROR(check_directory(tables.inodes.find_inode(root_id, buffer), root_id));
   QFS_ASSIGN_OR_RETURN(Step step,
                        read_entry_step(tables, root_id, get_orphan_directory_name(repair_id)));
   if (step.has_old_entry()) return step.old_entry().inode_id();
-  auto attributes = make_initial_attributes(S_IFDIR | S_IRWXU, root_id, time_ns);
-  attributes.set_volume_id(volume_id);
-  const InodeId directory_id = InodeUpdate::create_inode(tables, attributes).get_inode_id();
+  const InodeId directory_id =
+      InodeUpdate::create_inode(tables, make_private_directory(volume_id, root_id, time_ns))
+          .get_inode_id();
   step.mutable_new_entry()->set_inode_id(directory_id);
   step.mutable_new_entry()->set_file_type(S_IFDIR);
   QFS_RETURN_IF_ERROR(apply_entry_step(tables, step, time_ns));

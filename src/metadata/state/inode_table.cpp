@@ -145,9 +145,12 @@ void InodeTable::scan_inodes(InodeId start_id, TimeSlice& time_slice,
                [&](InodeId, const proto::InodeRecord& inode) { return visitor(inode); });
 }
 
-proto::InodeRecord& InodeTable::create_inode(const proto::InodeAttributes& attributes) {
-  const InodeId inode_id = make_inode_id(partition_id_, header_.next_inode_counter());
-  header_.set_next_inode_counter(header_.next_inode_counter() + 1);
+proto::InodeRecord& InodeTable::create_inode(const proto::InodeAttributes& attributes,
+                                             InodeId inode_id) {
+  if (inode_id == 0) {
+    inode_id = make_inode_id(partition_id_, header_.next_inode_counter());
+    header_.set_next_inode_counter(header_.next_inode_counter() + 1);
+  }
   proto::InodeRecord inode;
   *inode.mutable_attributes() = attributes;
   inode.mutable_attributes()->set_inode_id(inode_id);

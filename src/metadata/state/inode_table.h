@@ -71,8 +71,8 @@ class InodeTable {
   };
 
   proto::InodeRecord* find_inode_for_update(InodeId inode_id);
-  // Allocates an id, which replaces that of `attributes`.
-  proto::InodeRecord& create_inode(const proto::InodeAttributes& attributes);
+  // `inode_id` replaces that of `attributes`. It is the id of an absent inode, or 0 for a new one.
+  proto::InodeRecord& create_inode(const proto::InodeAttributes& attributes, InodeId inode_id = 0);
   void erase_inode(const proto::InodeRecord& inode);
   // The root exists without a record until its first change.
   bool is_local_root(InodeId inode_id) const;

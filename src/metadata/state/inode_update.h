@@ -21,10 +21,10 @@ class InodeUpdate {
       : tables_(tables), record_(tables.inodes.find_inode_for_update(inode_id)) {
     if (exists()) tables.usage.track_inode(*record_, /*is_new=*/false);
   }
-  // Allocates an id, which replaces that of `attributes`.
-  static InodeUpdate create_inode(PartitionTables& tables,
-                                  const proto::InodeAttributes& attributes) {
-    proto::InodeRecord& record = tables.inodes.create_inode(attributes);
+  // See InodeTable::create_inode().
+  static InodeUpdate create_inode(PartitionTables& tables, const proto::InodeAttributes& attributes,
+                                  InodeId inode_id = 0) {
+    proto::InodeRecord& record = tables.inodes.create_inode(attributes, inode_id);
     record.set_birth_id(tables.snapshots.get_stamp(attributes.volume_id()));
     tables.usage.track_inode(record, /*is_new=*/true);
     return {tables, record.attributes().inode_id()};

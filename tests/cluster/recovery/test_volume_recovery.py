@@ -107,17 +107,38 @@ def test_snapshot_of_a_volume_that_the_catalog_lacks_is_kept(start_cluster):
     check_snapshots_and_mirrors(cluster)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
-def test_orphan_of_a_lost_volume_is_in_the_snapshots_of_the_root_volume(start_cluster):
+@pytest.mark.parametrize("parent_partition_id", [0, 1])
+def test_lost_root_of_a_volume_with_orphans_is_created_again(start_cluster, parent_partition_id):
+    """The volume's entry is lost too if its directory is in partition 1."""
     cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    create_directory_in_partition(cluster, "/shows", parent_partition_id)
 
     def create_volume():
-        create_directory_in_partition(cluster, "/show", 1)
+        create_directory_in_partition(cluster, "/shows/tundra", 1)
+        cluster.run_command("volume", "create", "--existing", "/shows/tundra")
+        create_directory_in_partition(cluster, "/shows/tundra/shot", 0)
+        write_file(cluster, "/shows/tundra/shot/frame", 0)
+
+    lose_changes_of_partition(cluster, 1, create_volume)
+    _, volume_path = list_volume_paths(cluster)
+    assert volume_path.startswith(["/shows/tundra", "/lost+found."][parent_partition_id])
+    path = volume_path
+    for _ in range(2):
+        path += "/" + cluster.run_command("ls", path).stdout.strip()
+    assert cluster.run_command("ls", path).stdout.split() == ["frame"]
+    check_snapshots_and_mirrors(cluster)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
+def test_orphan_of_an_undone_conversion_is_in_the_snapshots_of_the_root_volume(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    create_directory_in_partition(cluster, "/show", 1)
+
+    def convert_directory():
         cluster.run_command("volume", "create", "--existing", "/show")
         create_directory_in_partition(cluster, "/show/shot", 0)
 
-    lose_changes_of_partition(cluster, 1, create_volume)
-    cluster.run_command("rm", "-r", "/show")
+    lose_changes_of_partition(cluster, 1, convert_directory)
     cluster.run_command("snapshot", "create", "/", "monday")
     kinds = [problem["kind"] for problem in cluster.get_report("fsck", check=False)["problems"]]
     assert set(kinds) <= {"dangling_snapshot_entry"}
