@@ -62,10 +62,11 @@ def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
 def test_garbage_counts_as_used_on_a_file_system_without_holes(start_cluster):
     with run_full_cluster(start_cluster) as (cluster, contents):
         used_bytes = find_node(cluster, "node.0")["used_bytes"]
-        paths = [f"--trace-path={path}" for path in cluster.directory.glob("node.0/**/fragments/*/*")]
-        with subprocess.Popen(
-                ["strace", "-f", "-o", "/dev/null", "--inject=fallocate:error=EOPNOTSUPP", *paths,
-                 "-p", str(cluster.node_processes["node.0"].pid)], stderr=subprocess.PIPE) as strace:
+        command = ["strace", "-f", "-o", "/dev/null", "--inject=fallocate:error=EOPNOTSUPP",
+                   "-p", str(cluster.node_processes["node.0"].pid)]
+        for path in cluster.directory.glob("node.0/**/fragments/*/*"):
+            command.append(f"--trace-path={path}")
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as strace:
             try:
                 assert b"attached" in strace.stderr.readline()
                 cluster.run_command("gc", "run", check=False)

@@ -154,7 +154,7 @@ class Mirror {
     QFS_CO_RETURN_IF_ERROR(co_await target_.check_no_rollback());
     Result<void> result = co_await store_state();
     if (!is_space_error(result)) co_return result;
-    QFS_CO_ASSIGN_OR_RETURN(const uint64_t removal_count, co_await remove_surplus_entries());
+    QFS_CO_ASSIGN_OR_RETURN(const uint64_t removal_count, co_await remove_deleted_files());
     has_removed_entries_ |= removal_count > 0;
     if (!has_removed_entries_) co_return result;
     // The target no longer equals the snapshot with which it was compared.
@@ -172,19 +172,35 @@ class Mirror {
 
   // A full target could not record a newer snapshot, however much the source has deleted. Returns
   // the number of removals.
-  Task<Result<uint64_t>> remove_surplus_entries() {
-    options_.report_phase("The target is full. Removing what the source no longer has.");
+  Task<Result<uint64_t>> remove_deleted_files() {
+    options_.report_phase("The target is full. Removing the files that the source has deleted.");
     const std::string name = make_snapshot_name();
     QFS_CO_RETURN_IF_ERROR(co_await create_snapshot(client_, options_.volume_id, name));
-    MirrorPass pass{client_, target_, walk_, {{options_.volume_id}}};
-    QFS_CO_ASSIGN_OR_RETURN(pass.diff.snapshots.new_id, co_await find_recorded_snapshot(name));
-    TargetComparison comparison(pass, TargetComparison::Scope::kSurplusEntries,
-                                [](const Error&) {});
     options_.trusts_target = false;
-    const Result<void> result = co_await comparison.correct_target();
+    const Result<uint64_t> removal_count = co_await remove_files_deleted_before(name);
     QFS_CO_RETURN_IF_ERROR(co_await delete_snapshot_unless_held(client_, options_.volume_id, name));
-    QFS_CO_RETURN_IF_ERROR(result);
-    co_return comparison.get_removal_count();
+    co_return removal_count;
+  }
+
+  // The target is a mixture of the snapshots that the state has named.
+  Task<Result<uint64_t>> remove_files_deleted_before(std::string name) {
+    QFS_CO_ASSIGN_OR_RETURN(const SnapshotId new_id, co_await find_recorded_snapshot(name));
+    std::set<std::string> old_names = recorded_names_;
+    old_names.insert({state_.old_snapshot_name(), state_.new_snapshot_name()});
+    old_names.erase("");
+    uint64_t removal_count = 0;
+    for (const std::string& old_name : old_names) {
+      const Result<SnapshotId> old_id = co_await find_recorded_snapshot(old_name);
+      if (!old_id) continue;
+      Result<SnapshotDiff> diff =
+          co_await compare_snapshots(client_, {options_.volume_id, *old_id, new_id});
+      if (!diff) continue;
+      MirrorPass pass{client_, target_, walk_, std::move(*diff)};
+      TargetUpdate update(pass, /*is_resumed=*/false);
+      QFS_CO_ASSIGN_OR_RETURN(const uint64_t count, co_await update.remove_deleted_files());
+      removal_count += count;
+    }
+    co_return removal_count;
   }
 
   Task<Result<void>> store_state() {

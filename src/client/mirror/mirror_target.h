@@ -87,6 +87,11 @@ class MirrorTarget {
       std::string new_name, std::function<bool(const std::string&)> is_obsolete) = 0;
 };
 
+inline std::string get_target_directory_path(const std::string& path) {
+  const size_t separator_index = path.rfind('/');
+  return separator_index == std::string::npos ? "." : path.substr(0, separator_index);
+}
+
 // For the repetition of a step that an interrupted run has completed.
 inline Result<void> ignore_error(ErrorCode code, Result<void> result) {
   return has_error(result, code) ? Result<void>() : std::move(result);

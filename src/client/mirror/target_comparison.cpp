@@ -11,11 +11,6 @@ std::string get_child_path(const std::string& directory_path, const std::string&
   return name == kMirrorDirectoryName ? kSourceMirrorPath : name;
 }
 
-std::string get_parent_path(const std::string& path) {
-  const size_t separator_index = path.rfind('/');
-  return separator_index == std::string::npos ? "." : path.substr(0, separator_index);
-}
-
 Task<Result<std::vector<DirectoryEntry>>> read_all_entries(EntryPageReader read_page) {
   std::vector<DirectoryEntry> entries;
   while (true) {
@@ -43,7 +38,6 @@ Task<Result<void>> TargetComparison::correct_target() {
   for (const SourceEntry& directory : postponed_directories_)
     co_await record_failure(co_await correct_metadata(directory, std::nullopt));
   QFS_CO_RETURN_IF_ERROR(outage_);
-  if (scope_ == Scope::kSurplusEntries) co_return {};
   co_await record_failure(
       ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(kMirrorStagingPath)));
   std::erase_if(pass_.stale_inode_ids, [this](InodeId inode_id) {
@@ -89,11 +83,6 @@ Task<Result<void>> TargetComparison::correct_entry(Entry& entry, DirectoryEntry 
     QFS_CO_ASSIGN_OR_RETURN(entry.status, std::move(status));
   }
   entry.is_stale = entry.is_stale && entry.status && entry.status->resembles_source(source);
-  if (scope_ == Scope::kSurplusEntries &&
-      !(entry.status && source.is_directory() && entry.status->attributes.is_directory())) {
-    if (!entry.status || entry.status->attributes.size <= source.size) co_return {};
-    co_return co_await remove_entry(path);
-  }
   if (source.is_directory()) co_return co_await correct_directory(entry);
   // The link count can lack a link that was being created during the snapshot.
   const auto change = pass_.diff.inodes.find(source.handle.inode_id);
@@ -110,9 +99,9 @@ Task<Result<void>> TargetComparison::correct_directory(Entry entry) {
   std::set<std::string> names;
   bool is_foreign = entry.status && entry.status->is_foreign;
   if (!entry.status || !entry.status->attributes.is_directory()) {
-    QFS_CO_RETURN_IF_ERROR(co_await (entry.status
-                                         ? remove_entry(path)
-                                         : target_.make_directory_writable(get_parent_path(path))));
+    QFS_CO_RETURN_IF_ERROR(
+        co_await (entry.status ? remove_entry(path)
+                               : target_.make_directory_writable(get_target_directory_path(path))));
     QFS_CO_RETURN_IF_ERROR(co_await create_private_directory(target_, path));
   } else if (!is_foreign) {
     if ((~entry.status->attributes.mode & (S_IRUSR | S_IXUSR)) != 0)
@@ -130,7 +119,7 @@ Task<Result<void>> TargetComparison::correct_directory(Entry entry) {
                          "{} in the target is another volume, file system or mirror", path);
   }
   QFS_CO_RETURN_IF_ERROR(co_await correct_children(entry, std::move(children), std::move(names)));
-  if (scope_ == Scope::kSurplusEntries || !outage_) co_return {};
+  if (!outage_) co_return {};
   if ((source.mode & S_IXUSR) == 0) {
     postponed_directories_.push_back(entry.source);
     co_return {};
@@ -184,7 +173,7 @@ Task<Result<void>> TargetComparison::correct_linked_file(Entry entry) {
     co_return {};
   if (entry.status && entry.status->attributes.is_directory())
     QFS_CO_RETURN_IF_ERROR(co_await remove_entry(path));
-  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_parent_path(path)));
+  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_target_directory_path(path)));
   co_return co_await target_.link_entry(first_link.path, path);
 }
 
@@ -213,7 +202,7 @@ Task<Result<void>> TargetComparison::correct_metadata(SourceEntry source,
 
 Task<Result<void>> TargetComparison::copy_file(Entry entry) {
   const std::string& path = entry.source.path;
-  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_parent_path(path)));
+  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_target_directory_path(path)));
   std::string copy_path = path;
   if (entry.status) {
     QFS_CO_RETURN_IF_ERROR(
@@ -229,12 +218,6 @@ Task<Result<void>> TargetComparison::copy_file(Entry entry) {
   if (!ignore_error(ErrorCode::kNotSupported, result)) {
     // The next run replaces a partial copy that remains.
     std::ignore = co_await target_.remove_tree(copy_path);
-    // The target may have space for the new version only in place of the old one.
-    if (is_space_error(result) && entry.status &&
-        entry.status->attributes.size >= entry.source.attributes.size) {
-      QFS_CO_RETURN_IF_ERROR(co_await remove_entry(path));
-      co_return co_await copy_file({entry.source});
-    }
   } else if (entry.status) {
     if (entry.status->attributes.is_directory())
       QFS_CO_RETURN_IF_ERROR(co_await remove_entry(path));
@@ -244,10 +227,8 @@ Task<Result<void>> TargetComparison::copy_file(Entry entry) {
 }
 
 Task<Result<void>> TargetComparison::remove_entry(std::string path) {
-  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_parent_path(path)));
-  QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(path));
-  ++removal_count_;
-  co_return {};
+  QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_target_directory_path(path)));
+  co_return co_await target_.remove_tree(path);
 }
 
 }  // namespace quorumfs

@@ -14,9 +14,6 @@ class TargetComparison {
     kAllEntries,
     // Skips the existing entries that the diff lacks.
     kChangedEntries,
-    // Only frees space: removes what the snapshot lacks, and files that are larger than their
-    // source.
-    kSurplusEntries,
   };
 
   // `report_failure` receives the error of each entry that still differs.
@@ -24,7 +21,6 @@ class TargetComparison {
 
   // Fails only in an outage. Afterwards, the pass has only the inodes that are still stale.
   Task<Result<void>> correct_target();
-  uint64_t get_removal_count() const { return removal_count_; }
 
  private:
   struct Entry {
@@ -68,7 +64,6 @@ class TargetComparison {
   std::set<InodeId> corrected_stale_ids_;
   // The stale inodes that were not visited may be below that directory.
   bool has_failed_directory_ = false;
-  uint64_t removal_count_ = 0;
   Result<void> outage_;
 };
 

@@ -62,6 +62,11 @@ Task<Result<void>> TargetUpdate::stage_moved_inodes() {
     const DiffLink& link = *inode.links[kOldSide].begin();
     items.push_back({inode_id, get_target_path(kOldSide, link), link});
   }
+  // Its directory is removed or moved, and its successor may have lost its data.
+  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
+  for (Item& item : list_deleted_links()) {
+    if (new_file_paths.contains(item.path)) items.push_back(std::move(item));
+  }
   const Result<void> staging = co_await create_private_directory(target_, kMirrorStagingPath);
   const auto stage_inode = [&](const Item& item) -> Task<Result<void>> {
     QFS_CO_RETURN_IF_ERROR(staging);
@@ -113,6 +118,18 @@ Task<Result<void>> TargetUpdate::add_new_links() {
       co_await process_items(list_directories(kNewSide), Order::kParentsFirst,
                              std::bind_front(&TargetUpdate::place_directory, this)));
   for (const Item& item : failed_directories) pass_.stale_inode_ids.insert(item.inode_id);
+  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
+  std::vector<Item> replaced_files = list_deleted_links();
+  std::erase_if(replaced_files,
+                [&](const Item& item) { return !new_file_paths.contains(item.path); });
+  for (const Item& item : replaced_files)
+    pass_.stale_inode_ids.insert(new_file_paths.at(item.path));
+  const auto place_replaced_file = [&](const Item& item) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(co_await place_existing_inode(item));
+    co_return {};
+  };
+  QFS_CO_RETURN_IF_ERROR(
+      co_await process_items(std::move(replaced_files), Order::kAny, place_replaced_file));
   const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> files;
   for (const auto& [inode_id, inode] : diff_.inodes) {
@@ -130,6 +147,28 @@ Task<Result<void>> TargetUpdate::add_new_links() {
                                                  std::bind_front(&TargetUpdate::place_file, this)));
   for (const Item& item : files) pass_.stale_inode_ids.insert(item.inode_id);
   co_return {};
+}
+
+Task<Result<uint64_t>> TargetUpdate::remove_deleted_files() {
+  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
+  SnapshotSource old_source(pass_.client, {diff_.snapshots.volume_id, diff_.snapshots.old_id});
+  uint64_t removal_count = 0;
+  const auto remove_file = [&](const Item& item) -> Task<Result<void>> {
+    if (new_file_paths.contains(item.path)) co_return {};
+    QFS_CO_ASSIGN_OR_RETURN(const TargetStatus status, co_await target_.get_status(item.path));
+    const DirectoryEntry entry{.inode_id = item.inode_id};
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await old_source.get_attributes(item.path, entry));
+    // The target can have the paths of another snapshot.
+    if (!status.resembles_source(attributes)) co_return {};
+    QFS_CO_RETURN_IF_ERROR(
+        co_await target_.make_directory_writable(get_target_directory_path(item.path)));
+    QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(item.path));
+    ++removal_count;
+    co_return {};
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await process_items(list_deleted_links(), Order::kAny, remove_file));
+  co_return removal_count;
 }
 
 Task<Result<std::vector<TargetUpdate::Item>>> TargetUpdate::process_items(std::vector<Item> items,
@@ -191,6 +230,26 @@ void TargetUpdate::mark_successors_stale(const std::vector<Item>& items) {
 std::string TargetUpdate::get_target_path(
     DiffSide side, const DiffLink& link, const std::map<InodeId, std::string>& staged_paths) const {
   return map_reserved_name(diff_.get_path(side, link, staged_paths));
+}
+
+std::map<std::string, InodeId> TargetUpdate::list_new_file_paths() const {
+  std::map<std::string, InodeId> paths;
+  for (const auto& [link, inode_id] : list_new_file_links(diff_))
+    paths[get_target_path(kNewSide, link)] = inode_id;
+  return paths;
+}
+
+std::vector<TargetUpdate::Item> TargetUpdate::list_deleted_links() const {
+  const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
+  std::vector<Item> items;
+  for (const auto& [inode_id, inode] : diff_.inodes) {
+    if (!S_ISREG(inode.file_type) || !inode.links[kNewSide].empty()) continue;
+    for (const DiffLink& link : inode.links[kOldSide]) {
+      if (!new_file_links.contains(link))
+        items.push_back({inode_id, get_target_path(kOldSide, link), link});
+    }
+  }
+  return items;
 }
 
 std::vector<TargetUpdate::Item> TargetUpdate::list_directories(DiffSide side) const {

@@ -13,11 +13,16 @@ class TargetUpdate {
   // `is_resumed` if an earlier run may have done a part of the phases.
   TargetUpdate(MirrorPass& pass, bool is_resumed);
 
-  // Renames each inode that loses all its links and gains others into the staging directory.
+  // Renames each inode that loses all its links and gains others into the staging directory, and
+  // each file whose path a new file gets in another directory inode.
   Task<Result<void>> stage_moved_inodes();
   Task<Result<void>> remove_old_links();
   // By then, an entry that exists at a new path is the right inode, a partial copy of it, or stale.
   Task<Result<void>> add_new_links();
+
+  // No phase: it only frees space, and needs none. Removes the files of the old snapshot that the
+  // new one has under no name and has not replaced. Returns the number of removals.
+  Task<Result<uint64_t>> remove_deleted_files();
 
  private:
   struct Item {
@@ -39,6 +44,10 @@ class TargetUpdate {
   void mark_successors_stale(const std::vector<Item>& items);
   std::string get_target_path(DiffSide side, const DiffLink& link,
                               const std::map<InodeId, std::string>& staged_paths = {}) const;
+  // Returns the new files' inode ids by their paths.
+  std::map<std::string, InodeId> list_new_file_paths() const;
+  // Returns the old links of the deleted regular files, except those that a new file gets.
+  std::vector<Item> list_deleted_links() const;
   // Starts with the root.
   std::vector<Item> list_directories(DiffSide side) const;
 

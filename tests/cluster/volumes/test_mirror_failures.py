@@ -117,22 +117,26 @@ def test_target_keeps_its_files_while_the_source_cannot_read_their_successors(
     cluster = start_cluster_with_metadata_nodes(start_cluster, dead_timeout_ms=600_000)
     cluster.run_command("volume", "create", "show")
     client = quorumfs.FileSystem(cluster.config_path)
-    names, source = ["overwritten", "replaced"], Path("show")
+    names, source = ["overwritten", "replaced", "shot/frame"], Path("show")
+    client.mkdir("show/shot")
     # A read needs only its own shards, so the contents span all 10 data shards.
     old_text, new_text = "first" * 2000, "FIRST" * 2000
     arguments = ["--to-directory", tmp_path]
 
     def store_file(name, contents):
         """Neither the size nor the mtime shows the change."""
-        local_path = cluster.directory / name
+        local_path = cluster.directory / Path(name).name
         local_path.write_text(contents)
         os.utime(local_path, (1, 1))
-        cluster.run_command("put", "-r", local_path, "show")
+        cluster.run_command("put", "-r", local_path, (source / name).parent)
 
     for name in names:
         store_file(name, old_text)
     assert run_mirror(cluster, source, *arguments).returncode == 0
     store_file("replaced", new_text)
+    cluster.run_command("rm", "-r", "show/shot")
+    client.mkdir("show/shot")
+    store_file("shot/frame", new_text)
     with client.open("show/overwritten", "r+b") as file:
         file.write(new_text.encode())
     cluster.kill_nodes(range(5))
@@ -141,10 +145,10 @@ def test_target_keeps_its_files_while_the_source_cannot_read_their_successors(
         result = run_mirror(cluster, source, *arguments)
         assert result.returncode == 1 and (tmp_path / new_name).is_symlink()
         assert all(name in result.stderr for name in names), result.stderr
-        assert [(tmp_path / name).read_text() for name in names] == [old_text] * 2
+        assert [(tmp_path / name).read_text() for name in names] == [old_text] * len(names)
     cluster.start()
     wait_until(lambda: run_mirror(cluster, source, *arguments).returncode == 0)
-    assert [(tmp_path / name).read_text() for name in names] == [new_text] * 2
+    assert [(tmp_path / name).read_text() for name in names] == [new_text] * len(names)
 
 
 def test_full_directory_recovers_once_the_source_has_shrunk(shared_cluster, source, tmp_path):
@@ -158,6 +162,48 @@ def test_full_directory_recovers_once_the_source_has_shrunk(shared_cluster, sour
         assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
         shutil.rmtree(source / "cache")
         (source / "new").write_text("pixels")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+def fill_file_system(path):
+    with open(path, "wb", buffering=0) as filler:
+        with pytest.raises(OSError, match="No space"):
+            while True:
+                filler.write(bytes(4096))
+
+
+def test_full_target_keeps_moved_and_replaced_files(shared_cluster, source, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as disk:
+        target = disk / "target"
+        target.mkdir()
+        arguments = ["--trust-target", "--to-directory", target]
+        (source / "shot/frames").mkdir(parents=True)
+        for path in ["shot/frames/v1", "shot/notes"]:
+            (source / path).write_text("old version")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        (source / "shot").rename(source / "earlier")
+        (source / "earlier/notes").unlink()
+        (source / "shot/frames").mkdir(parents=True)
+        (source / "shot/notes").write_text("new")
+        fill_file_system(disk / "filler")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        for path in ["shot/frames/v1", "shot/notes"]:
+            assert (target / path).read_text() == "old version"
+        (disk / "filler").unlink()
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+def test_file_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
+        arguments = ["--to-directory", target]
+        old_contents = os.urandom(600_000)
+        (source / "frame").write_bytes(old_contents)
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        (source / "frame").unlink()
+        (source / "frame").write_bytes(os.urandom(600_000))
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        assert (target / "frame").read_bytes() == old_contents
+        (target / "frame").unlink()
         check_mirror_run(shared_cluster, source.name, target, *arguments)
 
 
