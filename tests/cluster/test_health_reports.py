@@ -3,7 +3,8 @@
 import contextlib
 import os
 
-from administration import run_in_threads, run_node, write_file, write_tree
+from administration import (
+    check_snapshots_and_mirrors, run_in_threads, run_node, write_file, write_tree)
 from library_support import quorumfs
 from local_cluster import wait_until
 
@@ -42,6 +43,10 @@ def test_fsck_lists_unreadable_files_during_a_cleanup(start_cluster, tmp_path):
     with run_in_threads(truncate_scratch_files, [None]):
         problems = cluster.get_report("fsck", check=False)["problems"]
     assert any(problem["description"].startswith("/shot/frame ") for problem in problems)
+    cluster.run_command("rm", "-r", "/shot")
+    # Deleted files are retained for some seconds.
+    wait_until(lambda: cluster.run_command("fsck", check=False).returncode == 0)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_reports_name_unavailable_backup_data_and_refused_writes(start_cluster, tmp_path):

@@ -1,8 +1,7 @@
 """`admin partitions add` on a running cluster."""
 
 from administration import (
-    assert_files_equal, is_healthy, run_verified_writers, write_tree,
-)
+    assert_files_equal, check_snapshots_and_mirrors, is_healthy, run_verified_writers, write_tree)
 from local_cluster import wait_until
 
 
@@ -46,3 +45,4 @@ def test_running_mounts_use_added_partitions(start_cluster, tmp_path):
     assert len(cluster.get_report("status")["partitions"]) == 7
     result = cluster.run_command("admin", "partitions", "add", 4090, check=False)
     assert result.returncode != 0 and "limit of 4096" in result.stderr
+    check_snapshots_and_mirrors(cluster)

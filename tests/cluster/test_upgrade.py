@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from conftest import run_cluster
 from disk_support import mount_tmpfs
 from library_support import quorumfs
@@ -160,6 +161,7 @@ def test_finalization_refuses_older_programs_and_outlasts_a_restore(cluster):
     wait_until(lambda: get_versions(cluster) == (MAX_VERSION, {MAX_VERSION}))
     assert cluster.run_command("get", "/file", "-").stdout == "data"
     cluster.run_command(*FINALIZE)
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_older_mount_fails_its_calls_warns_once_and_can_be_stopped(shared_cluster, tmp_path):

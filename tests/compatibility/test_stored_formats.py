@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from checksum import compute_crc32c
 from featured_cluster import BYTE_LIMIT, FROZEN_CONTENTS, OLD_FRAME_CONTENTS, VOLUME_NAMES
 from local_cluster import LocalCluster, run_quorumfs, wait_until
@@ -100,6 +101,12 @@ def test_replicas_that_replay_write_leases_equal_those_that_had_flushed(cluster,
         assert cluster.run_command("get", path, "-").stdout.encode() == b"".join(LEASED_RECORDS)
 
 
+def finalize_and_check_volumes(cluster):
+    """Snapshots need a later cluster version than most archives have."""
+    cluster.run_command("admin", "upgrade", "finalize", "--yes")
+    check_snapshots_and_mirrors(cluster)
+
+
 def test_stored_backup_is_restored(cluster):
     cluster.start()
     (cluster.mounts[0] / "journaled/frame").unlink()
@@ -110,6 +117,7 @@ def test_stored_backup_is_restored(cluster):
     cluster.start()
     expected_entries = json.loads((cluster.directory / "manifest.json").read_text())
     assert describe_tree(cluster) == expected_entries
+    finalize_and_check_volumes(cluster)
 
 
 def assert_features_are_intact(cluster):
@@ -159,6 +167,7 @@ def test_stored_incremental_backup_restores_all_features(cluster):
     cluster.kill_mount(0)
     cluster.start()
     assert_features_are_intact(cluster)
+    finalize_and_check_volumes(cluster)
 
 
 def write_version_1_header(backup_path, encoded_fields):
@@ -207,6 +216,7 @@ def test_version_1_backup_is_refused_once_its_data_is_reclaimed(cluster, tmp_pat
     wait_until(lambda: try_reclaim_data(cluster, backup_path))
     result = cluster.run_command("admin", "restore", backup_path, "--yes", check=False)
     assert result.returncode == 1 and "were reclaimed" in result.stderr
+    finalize_and_check_volumes(cluster)
 
 
 def wait_for_fifo_reader(fifo_path):
@@ -243,6 +253,7 @@ def test_version_1_backup_is_refused_if_its_data_is_reclaimed_during_the_restore
         _, errors = restore.communicate(timeout=120)
     assert restore.returncode == 1 and "were reclaimed" in errors
     assert_stored_names(cluster, ["later", "restored"])
+    finalize_and_check_volumes(cluster)
 
 
 def assert_stored_names(cluster, expected_names):
@@ -280,7 +291,7 @@ def test_cluster_that_was_restored_is_upgraded_and_restored_again(cluster):
     cluster.start()
     cluster.run_command("backfill", "wait")
     assert_stored_names(cluster, ["restored", "written"])
-    cluster.run_command("fsck")
+    finalize_and_check_volumes(cluster)
 
 
 @pytest.mark.parametrize("cluster", ["0.5.0-restored.tar.xz"], indirect=True)
@@ -295,7 +306,7 @@ def test_retained_backups_of_a_restored_cluster_survive_the_upgrade(cluster):
                             "--allow-expired", "--yes")
         assert_stored_names(cluster, expected_names)
     cluster.run_command("backfill", "wait")
-    cluster.run_command("fsck")
+    finalize_and_check_volumes(cluster)
 
 
 def test_node_refuses_unknown_versions_and_leaves_the_file_unchanged(cluster):

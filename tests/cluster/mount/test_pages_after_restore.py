@@ -3,6 +3,7 @@
 import errno
 import os
 
+from administration import check_snapshots_and_mirrors
 from local_cluster import wait_until
 from mount_support import open_descriptor
 from test_kernel_cache_limits import get_errno
@@ -28,3 +29,4 @@ def test_open_descriptor_returns_no_page_that_a_restore_has_undone(start_cluster
         wait_until(lambda: get_errno(os.pread, undone, 3, 0) == errno.ESTALE, timeout=30)
         assert os.pread(kept, 4, 0) == b"kept"
     assert undone_path.read_bytes() == b"old"
+    check_snapshots_and_mirrors(cluster)

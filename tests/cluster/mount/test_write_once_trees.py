@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
@@ -440,3 +441,5 @@ def test_failed_write_dead_mount_and_restore_leave_files_writable(start_cluster)
             os.write(descriptor, b"rest")
         cluster.resume_nodes(range(cluster.node_count))
     assert not is_frozen(first / "failed")
+    wait_until(lambda: cluster.run_command("backfill", "wait", check=False).returncode == 0)
+    check_snapshots_and_mirrors(cluster)

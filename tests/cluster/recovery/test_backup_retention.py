@@ -2,7 +2,10 @@
 
 import os
 
+import pytest
+
 from administration import check_snapshots_and_mirrors, read_file, write_file
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 
 FILE_BYTES = 10 << 20
@@ -52,6 +55,24 @@ def test_backup_retains_no_file_that_it_lacks(start_cluster, tmp_path):
     reclaim_until_file_count(cluster, 1)
     cluster.run_command("admin", "restore-path", tmp_path / "backup", "/kept", "/kept")
     assert read_file(cluster, "/kept") == contents
+    check_snapshots_and_mirrors(cluster)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="backup-retains-whole-segments")
+def test_backup_retains_no_later_write_of_a_running_client(start_cluster, tmp_path):
+    """The files have different segments if the mount has replaced its segment in between."""
+    cluster = start_cluster(node_count=14, arguments=["--partitions", 1])
+    with open(cluster.mounts[0] / "kept", "wb", buffering=0) as file:
+        file.write(os.urandom(1 << 20))
+    cluster.run_command("admin", "backup", tmp_path / "backup")
+    with open(cluster.mounts[0] / "later", "wb", buffering=0) as file:
+        for _ in range(FILE_BYTES >> 20):
+            file.write(os.urandom(1 << 20))
+    cluster.run_command("rm", "/later")
+    cluster.run_command("gc", "run")
+    stored_bytes = sum(path.stat().st_size
+                       for path in cluster.directory.glob("node.*/**/fragments/*/*"))
+    check_known_issue(stored_bytes < RAW_FILE_BYTES / 2, f"{stored_bytes} bytes are stored")
 
 
 def test_status_names_the_backups_and_one_is_released_alone(start_cluster, tmp_path):

@@ -68,3 +68,6 @@ def test_old_name_does_not_refer_to_a_new_file(start_cluster, tmp_path):
     contents = write_file(cluster, "/shot/new")
     result = cluster.run_command("get", "/old", tmp_path / "old", check=False)
     assert result.returncode != 0 or (tmp_path / "old").read_bytes() != contents
+    # The entry of the lost inode remains.
+    cluster.run_command("rm", "-r", "/old")
+    check_snapshots_and_mirrors(cluster)

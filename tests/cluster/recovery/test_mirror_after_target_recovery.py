@@ -1,6 +1,6 @@
 """A mirror to a second cluster, after `admin recover` has lost changes in that cluster."""
 
-from administration import read_file, write_file
+from administration import check_snapshots_and_mirrors, read_file, write_file
 from mount_support import write_at_offset
 from test_recovery_inconsistencies import lose_changes_of_partition
 
@@ -33,4 +33,4 @@ def test_successful_run_updates_a_recovered_target(start_cluster):
     lose_changes_of_partition(target, partition_id, run_mirror)
     run_mirror()
     assert [path for path in paths if not read_file(target, path).startswith(b"second")] == []
-    target.run_command("fsck")
+    check_snapshots_and_mirrors(target)

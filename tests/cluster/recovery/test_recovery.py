@@ -250,6 +250,7 @@ def test_restore_is_refused_if_retention_ends_during_staging(start_cluster, tmp_
             fifo.write(contents)
     assert restore.result().returncode == 1 and "--allow-expired" in restore.result().stderr
     assert_files_equal(cluster, files | write_tree(cluster, "/resumed", directory_count=1))
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_groups_recover_from_their_surviving_replicas(start_cluster):

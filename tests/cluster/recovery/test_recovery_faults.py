@@ -80,6 +80,18 @@ def test_recovery_refuses_to_discard_a_paused_member(start_cluster):
         # The root has lost /tree, and 4 voters cannot store a name for its remaining directories.
         assert result.returncode == 1 and "partition 0 is read-only" in result.stderr
         assert cluster.run_command("ls", "/").stdout.split() == []
+    cluster.resume_nodes([22])
+    cluster.start()
+
+    def try_finish_repair():
+        result = cluster.run_command("admin", "recover", 0, "--yes", check=False)
+        return result.returncode == 0 or "needs no recovery" in result.stderr
+
+    wait_until(try_finish_repair)
+    # The orphans can have entries of lost inodes.
+    for name in cluster.run_command("ls", "/").stdout.split():
+        cluster.run_command("rm", "-r", f"/{name}")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_superseded_restore_fails_and_changes_nothing(start_cluster, tmp_path):
@@ -218,6 +230,7 @@ def test_inode_numbers_of_a_small_cluster_fit_32_bits_after_a_restore(start_clus
     cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
     cluster.run_command("mkdir", "/shot")
     inode_id = cluster.get_report("stat", "/shot")["inode"]
+    check_snapshots_and_mirrors(cluster)
     check_known_issue(inode_id < 1 << 32, f"inode_id={inode_id} exceeds 32 bits")
 
 

@@ -345,6 +345,9 @@ def test_removals_are_refused_while_the_repair_is_pending(cluster, tmp_path, res
     cluster.run_command("rm", "/frame" if resolution == "repetition" else "/scratch")
     assert read_file(cluster, "/shot/frame") == contents
     assert bool(cluster.get_report("fsck", check=False)["problems"]) == (resolution == "skip")
+    if resolution == "skip":
+        cluster.run_command("admin", "recover", 1, "--yes")
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_put_that_a_recovery_interrupts_finishes_after_the_repair(cluster):

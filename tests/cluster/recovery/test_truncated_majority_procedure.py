@@ -2,6 +2,7 @@
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from known_issue import KnownIssue, check_known_issue
 from test_truncated_replicas import FILE_COUNT, erase_last_rows, wait_for_comparison
 
@@ -46,6 +47,7 @@ def test_named_source_replaces_a_truncated_majority(start_cluster, tmp_path, tru
     cluster.run_command(*arguments, source)
     assert wait_for_comparison(cluster).returncode == 0
     assert len(cluster.run_command("ls", "/tree").stdout.split()) == FILE_COUNT
+    check_snapshots_and_mirrors(cluster)
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new member copies a truncated leader")

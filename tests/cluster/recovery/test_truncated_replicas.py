@@ -5,7 +5,7 @@ import ctypes
 import itertools
 import os
 
-from administration import run_in_threads
+from administration import check_snapshots_and_mirrors, run_in_threads
 from local_cluster import wait_until
 
 FILE_COUNT = 40
@@ -82,6 +82,7 @@ def test_truncated_replicas_are_found_and_replaced(start_cluster, tmp_path):
     assert "partition 0: 9 replicas have the same" in wait_for_comparison(cluster).stdout
     cluster.run_command("get", "-r", "/tree", tmp_path / "copy")
     assert len(os.listdir(tmp_path / "copy")) == FILE_COUNT
+    check_snapshots_and_mirrors(cluster)
 
 
 def test_backups_omit_nothing_that_one_replica_lacks(start_cluster, tmp_path):
@@ -112,6 +113,13 @@ def test_backup_that_lacks_inodes_is_refused(start_cluster, tmp_path):
         assert result.returncode == 1
         assert "expected 41 inodes in partition 0, actual 31" in result.stderr
     cluster.run_command("admin", "restore", path, "--yes", "--allow-incomplete")
+    (tmp_path / "mirror").mkdir()
+    result = cluster.run_command("mirror", "/", "--name=check", "--to-directory",
+                                 tmp_path / "mirror", check=False)
+    assert result.returncode == 1 and "differs from the snapshot in 10 entries" in result.stderr
+    assert len(os.listdir(tmp_path / "mirror/tree")) == FILE_COUNT - 10
+    problems = cluster.get_report("fsck", check=False)["problems"]
+    assert sum(problem["kind"] == "dangling_entry" for problem in problems) == 10
 
 
 def test_replicas_are_equal_under_load_and_after_a_restart(start_cluster):

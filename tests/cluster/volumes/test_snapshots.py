@@ -12,6 +12,7 @@ import uuid
 
 import pytest
 
+from administration import check_snapshots_and_mirrors
 from browser import open_page
 from library_support import quorumfs
 from local_cluster import wait_until
@@ -321,3 +322,5 @@ def test_snapshot_survives_compaction_a_restore_and_four_losses(start_cluster, t
     cluster.run_command("backfill", "wait")
     cluster.kill_nodes(range(4))
     assert (root / ".snapshots/monday/kept").read_bytes() == FRAME[:1 << 20]
+    cluster.start()
+    check_snapshots_and_mirrors(cluster)

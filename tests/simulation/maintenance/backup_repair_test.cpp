@@ -8,6 +8,7 @@
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "support/disk_faults.h"
 #include "support/fragment_faults.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -193,6 +194,13 @@ TEST_F(LostScopeTest, FreedSegmentIsNoLossOfABackupWithoutItsScope) {
 TEST_F(LostScopeTest, CheckAcceptsAFreedSegmentBeforeTheNextReclamation) {
   delete_retained_fragments(/*has_scope=*/false);
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+// The cluster has the same state as in the two previous tests.
+TEST_F(LostScopeTest, LossOfABackupWithoutItsScopeIsReported) {
+  delete_retained_fragments(/*has_scope=*/false);
+  const size_t problem_count = check_consistency().problems.size();
+  check_known_issue(problem_count > 0, "backup-without-scope", problem_count);
 }
 
 TEST_F(LostScopeTest, LossWithinAScopeIsReported) {

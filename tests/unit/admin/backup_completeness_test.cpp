@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include "common/stripe_geometry.h"
+#include "support/known_issue.h"
 #include "unit/metadata/test_partition.h"
 
 namespace quorumfs {
@@ -228,6 +229,15 @@ TEST_F(BackupCompletenessTest, WrongDirectorySizePassesOnlyAfterAFence) {
     EXPECT_TRUE(is_error(check_with_root_size(size), ErrorCode::kCorruption));
   roll_back_partition(0, backups.back());
   for (const int64_t size : {-1, 9}) EXPECT_TRUE(is_ok(check_with_root_size(size)));
+}
+
+// A scan that fails at the first row gives the same pages.
+TEST_F(BackupCompletenessTest, UnusedNamespaceOfFormatVersion1WithALongLogPasses) {
+  Pages pages = take_backup();
+  pages[0].clear_records();
+  ASSERT_TRUE(is_ok(check_pages(pages)));
+  pages[0].set_last_index(100);
+  check_known_issue(check_pages(pages).has_value(), "intact-backup-refused", pages[0].last_index());
 }
 
 }  // namespace
