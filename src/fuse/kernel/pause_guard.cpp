@@ -86,6 +86,10 @@ std::optional<uint64_t> PauseGuard::remove_size(SlotIndex index) {
   return is_unused ? std::nullopt : std::optional(slot.size);
 }
 
+bool PauseGuard::is_size_stored(SlotIndex index) const {
+  return table_->slots[index].state != SlotState::kArmed;
+}
+
 void PauseGuard::extend_deadline(Duration timeout) {
   table_->deadline = (read_clock() + timeout).count();
 }

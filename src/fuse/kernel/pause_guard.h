@@ -28,6 +28,8 @@ class PauseGuard {
   std::optional<SlotIndex> add_size(fuse_ino_t node_id, uint64_t size);
   // Returns the slot's size if the kernel has got it. Otherwise it will not get it.
   std::optional<uint64_t> remove_size(SlotIndex index);
+  // Returns whether the watchdog has begun to store the slot's size.
+  bool is_size_stored(SlotIndex index) const;
   // The sizes are stored unless the next call follows within `timeout`.
   void extend_deadline(Duration timeout);
   void set_expiry_handler(std::function<void()> handler) { expiry_handler_ = std::move(handler); }

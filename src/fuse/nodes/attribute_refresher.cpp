@@ -189,6 +189,7 @@ Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
   const TimePoint seek_time = attributes.get_seek_time();
   if (loop_.get_time() < seek_time + kInodeLockTimeout)
     co_await wait_for_inode_lock(node, seek_time);
+  std::optional<Semaphore::Permit> permit = co_await inflation_slots_.acquire();
   if (attributes.get_seek_time() != seek_time || !attributes.needs_size_inflation() ||
       !is_needed() || find_refresh(*node) || deflated_node_ids_.contains(node->node_id)) {
     co_return;
@@ -196,8 +197,10 @@ Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
   attributes.record_size_inflation(attributes.get_inflated_size());
   const uint64_t size = attributes.get_inflated_size();
   co_await send_size(*node, size);
+  permit.reset();
   // A refresh waits for the notification only for a limited time, and so can have preceded it.
-  const bool is_overtaken = !attributes.is_size_inflated();
+  // One that is in progress does not confirm the record below.
+  const bool is_overtaken = !attributes.is_size_inflated() || find_refresh(*node);
   attributes.record_size_inflation(size);
   if (is_overtaken) std::ignore = co_await refresh_attributes(node);
 }

@@ -108,6 +108,8 @@ class AttributeRefresher {
   static constexpr size_t kMaxDiscardCount = 16;
   // A barrier can wait for a write.
   static constexpr size_t kMaxBarrierCount = 8;
+  // All open files can expire at once. Each inflation in progress has a timer and a thread.
+  static constexpr size_t kMaxInflationCount = 16;
 
   std::shared_ptr<WriteBarrier> find_or_start_barrier(const std::shared_ptr<MountNode>& node);
   Task<void> run_barrier(std::shared_ptr<WriteBarrier> barrier);
@@ -143,6 +145,7 @@ class AttributeRefresher {
   Semaphore discard_slots_{kMaxDiscardCount};
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<WriteBarrier>> barriers_;
   Semaphore barrier_slots_{kMaxBarrierCount};
+  Semaphore inflation_slots_{kMaxInflationCount};
   bool is_stopped_ = false;
   MountAccessor accessor_;
   TaskScope scope_;

@@ -14,6 +14,7 @@ constexpr uint64_t kInflationBytes = 1ULL << 40;
 
 void KernelAttributes::record_attributes(const FileAttributes& attributes, TimePoint request_time,
                                          TimePoint now) {
+  has_reply_after_inflation_ = true;
   if (!owner_ids_.empty()) {
     // The results of overlapping requests arrive in any order.
     if (request_time < response_time_ &&
@@ -99,6 +100,7 @@ void KernelAttributes::record_change() {
 void KernelAttributes::record_size_inflation(uint64_t size) {
   record_change();
   inflation_change_count_ = change_count_;
+  has_reply_after_inflation_ = false;
   add_possible_size(size);
 }
 

@@ -57,7 +57,9 @@ class KernelAttributes {
   uint64_t get_inflated_size() const;
   bool is_size_inflated() const { return !is_confirmed(inflation_change_count_); }
   // An append would leave its descriptor's offset at the inflated size.
-  bool needs_size_inflation() const { return !is_size_inflated() && !has_appender_; }
+  bool needs_size_inflation() const {
+    return (!is_size_inflated() || has_reply_after_inflation_) && !has_appender_;
+  }
   // Returns whether the kernel has taken the `offset` of an append from an inflated size.
   bool is_inflated_offset(uint64_t offset) const;
   bool has_appender() const { return has_appender_; }
@@ -125,6 +127,8 @@ class KernelAttributes {
   // Valid while a change is not confirmed.
   uint64_t min_size_ = UINT64_MAX;
   uint64_t inflation_change_count_ = 0;
+  // Any reply with attributes can restore the size, although only a refresh confirms that.
+  bool has_reply_after_inflation_ = false;
   // Since the file last had no writer, it was opened with O_APPEND or has had an append.
   // The state of a mount of 0.6.0 lacks it.
   bool has_appender_ = true;

@@ -69,6 +69,7 @@ class OpenFileUpdater::Watch final : public FileWatcher::Observer {
   }
 
   FileState& get_file() { return *file_; }
+  std::shared_ptr<FileState> share_file() { return file_; }
   void record_change(Range range) { updater_.record_change(file_, range); }
 
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
@@ -143,8 +144,10 @@ Task<Result<std::shared_ptr<void>>> OpenFileUpdater::watch_file(FileAttributes& 
 
 OpenFileUpdater::SavedWatch OpenFileUpdater::save_watch(FileHandle handle) const {
   const FileState& file = watches_.at(handle).lock()->get_file();
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
   return {file.attributes,
-          file.is_partially_updated || file.lease.is_expired || file.lease.is_updating,
+          file.is_partially_updated || file.lease.is_expired || file.lease.is_updating ||
+              (node && node->kernel_attributes.is_size_inflated()),
           file.lease.renewal_time};
 }
 
@@ -197,6 +200,16 @@ void OpenFileUpdater::start_invalidation(FileHandle handle, Range range) {
   if (const auto watch = watches_.find(handle); watch != watches_.end()) {
     watch->second.lock()->record_change(range);
   }
+}
+
+Task<void> OpenFileUpdater::update_attributes(FileHandle handle, Deadline deadline) {
+  const auto watch = watches_.find(handle);
+  if (watch == watches_.end()) co_return;
+  const std::shared_ptr<FileState> file = watch->second.lock()->share_file();
+  record_change(file, {});
+  const uint64_t change_count = file->change_count;
+  co_await file->progressed.wait_until(
+      [&] { return file->applied_count >= change_count || !file->is_open; }, deadline);
 }
 
 void OpenFileUpdater::start_page_removal(const MountNode& node, Range range) {
@@ -387,7 +400,8 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
     }
     file.is_partially_updated = false;
   } else {
-    file.is_partially_updated = true;
+    file.is_partially_updated |=
+        !changed_ranges.empty() || attributes.version != file.attributes.version;
     QFS_CO_RETURN_IF_ERROR(co_await context_.page_invalidator.invalidate_ranges(
         node->node_id, node->mapping.accesses, std::move(changed_ranges)));
   }

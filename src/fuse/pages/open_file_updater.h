@@ -37,6 +37,8 @@ class OpenFileUpdater {
   // Makes the kernel drop the pages in `range` and store the current attributes, without waiting
   // for that.
   void start_invalidation(FileHandle handle, Range range);
+  // The same without a range. It waits for the update until `deadline`.
+  Task<void> update_attributes(FileHandle handle, Deadline deadline);
   // Runs this mount's `change` of a file. If it is cancelled or has an unknown outcome, no reply
   // passes its size to the kernel, and the leader notifies only other clients.
   template <typename Value>

@@ -17,6 +17,8 @@ constexpr uint64_t kMinLeaseIntervalCount = 3;
 constexpr uint64_t kGuardUpdatePeriod = 4;
 // The caller of lseek(2) may take this long to run after its reply.
 constexpr Duration kMaxSeekDuration = 5s;
+// A restoration that takes longer continues without its slot.
+constexpr Duration kRestorationSlotTimeout = 200ms;
 
 Task<Result<proto::UpdateSessionResponse>> verify_session(Client& client,
                                                           PartitionId partition_id) {
@@ -45,8 +47,7 @@ void WatchLeaseKeeper::add_lease(FileHandle handle, WatchLease& lease) {
   record_registration(handle);
   if (checks_.get_task_count() > 0) return;
   pause_guard_ = &context_.session.get_pause_guard();
-  pause_guard_->set_expiry_handler(
-      [this] { update_pause_guards(/*includes_guarded_files=*/true); });
+  pause_guard_->set_expiry_handler([this] { handle_guard_expiry(); });
   extend_guard_deadline();
   checks_.spawn(run_checks());
 }
@@ -104,6 +105,18 @@ void WatchLeaseKeeper::update_pause_guards(bool includes_guarded_files) {
   for (const auto& [partition_id, partition] : partitions_) {
     for (const auto& [handle, lease] : partition.leases) {
       if (includes_guarded_files || !lease->guard_slot_index) update_pause_guard(handle);
+    }
+  }
+}
+
+void WatchLeaseKeeper::handle_guard_expiry() {
+  for (const auto& [partition_id, partition] : partitions_) {
+    for (const auto& [handle, lease] : partition.leases) {
+      if (!lease->guard_slot_index || !pause_guard_->is_size_stored(*lease->guard_slot_index))
+        continue;
+      // Otherwise the watchdog would store the size again, and cause another call.
+      extend_guard_deadline();
+      update_pause_guard(handle);
     }
   }
 }
@@ -173,9 +186,15 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
                               (!lease->is_expired || partition.send_time >= lease->expiry_time);
     partition.is_uniform &= is_confirmed;
     if (is_confirmed && std::exchange(lease->is_expired, false)) {
-      if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle))
+      if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle)) {
         node->mapping.accesses.set_reads_suspended(false);
-      context_.open_file_updater.start_invalidation(handle, {});
+        if (node->kernel_attributes.is_size_inflated() &&
+            queued_restorations_.insert(handle).second) {
+          expirations_.spawn(restore_kernel_size(handle, node->writer_count > 0
+                                                             ? writer_restoration_slots_
+                                                             : reader_restoration_slots_));
+        }
+      }
     }
     // A leader also notifies a mount of the files that it is still registering.
     if (is_current(partition.confirmed_interval) || is_current(lease->confirmed_interval) ||
@@ -238,6 +257,17 @@ Task<void> WatchLeaseKeeper::expire_kernel_state(std::shared_ptr<MountNode> node
   co_await context_.attribute_refresher.drop_pages_without_commits(node);
   const auto is_expired = [&] { return node->mapping.accesses.are_reads_suspended(); };
   co_await context_.attribute_refresher.inflate_size(node, is_expired);
+}
+
+Task<void> WatchLeaseKeeper::restore_kernel_size(FileHandle handle, Semaphore& slots) {
+  const std::optional<Semaphore::Permit> permit = co_await slots.acquire();
+  queued_restorations_.erase(handle);
+  const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
+  if (node && node->kernel_attributes.is_size_inflated() &&
+      !node->mapping.accesses.are_reads_suspended()) {
+    co_await context_.open_file_updater.update_attributes(
+        handle, context_.get_time() + kRestorationSlotTimeout);
+  }
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <memory>
@@ -71,6 +72,8 @@ class WatchLeaseKeeper {
   Task<void> run_checks();
   void extend_guard_deadline();
   void update_pause_guards(bool includes_guarded_files);
+  // Expires the leases of the files whose size the watchdog has inflated.
+  void handle_guard_expiry();
   // The PauseGuard can have inflated the size already, which expires the lease.
   void remove_from_pause_guard(FileHandle handle, WatchLease& lease);
   void expire_lease(MountNode& node, WatchLease& lease);
@@ -81,6 +84,10 @@ class WatchLeaseKeeper {
   // Returns the file's node if calls can depend on its size or pages in the kernel.
   std::shared_ptr<MountNode> find_protected_node(FileHandle handle) const;
   Task<void> expire_kernel_state(std::shared_ptr<MountNode> node);
+  Task<void> restore_kernel_size(FileHandle handle, Semaphore& slots);
+
+  // Leaves most of the MountAccessor's calls to the refreshes that a request waits for.
+  static constexpr size_t kMaxRestorationCount = 4;
 
   MountContext& context_;
   std::map<PartitionId, PartitionState> partitions_;
@@ -90,6 +97,11 @@ class WatchLeaseKeeper {
   PauseGuard* pause_guard_ = nullptr;
   // The nodes of the calls of expire_kernel_state().
   std::set<fuse_ino_t> expiring_node_ids_;
+  // The files whose restore_kernel_size() waits for a slot.
+  absl::flat_hash_set<FileHandle> queued_restorations_;
+  // An inflated size can fail a writer's calls, so its files do not queue behind the others.
+  Semaphore writer_restoration_slots_{kMaxRestorationCount};
+  Semaphore reader_restoration_slots_{kMaxRestorationCount};
   TaskScope checks_;
   TaskScope expirations_;
 };
