@@ -153,6 +153,13 @@ void LockRecorder::start_recording(dev_t device_number) {
       std::bind_front(&LockRecorder::update_records, this));
 }
 
+std::vector<int> LockRecorder::list_descriptors() const {
+  std::vector<int> numbers;
+  for (const auto& [session_id, directory] : directories_)
+    numbers.push_back(directory.descriptor.get_number());
+  return numbers;
+}
+
 void LockRecorder::update_records(InodeId inode_id) {
   std::set<Record> old_records = std::move(records_[inode_id]);
   std::set<Record> records;

@@ -42,6 +42,8 @@ class LockRecorder {
 
   // Also removes the records of ended mounts that no longer apply to any process.
   void start_recording(dev_t device_number);
+  // The mount counts as running while any process has these descriptors.
+  std::vector<int> list_descriptors() const;
 
  private:
   struct SessionDirectory {

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "common/log.h"
+#include "fuse/caller/lock_records.h"
 #include "fuse/mount_context.h"
 #include "fuse/takeover/drain.h"
 #include "fuse/takeover/mount_state.h"
@@ -44,8 +45,8 @@ bool transfer_state(const Descriptor& successor, std::span<const int> descriptor
 }
 
 // Runs in the child of a process with threads, so it makes only system calls.
-[[noreturn]] void wait_for_next_mount(const Descriptor& listener, std::array<int, 3> descriptors) {
-  std::array kept_numbers{listener.get_number(), descriptors[0], descriptors[1], descriptors[2]};
+[[noreturn]] void wait_for_next_mount(const Descriptor& listener, std::array<int, 3> descriptors,
+                                      std::span<int> kept_numbers) {
   std::ranges::sort(kept_numbers);
   int first_number = 0;
   for (const int number : kept_numbers) {
@@ -60,13 +61,18 @@ bool transfer_state(const Descriptor& successor, std::span<const int> descriptor
     pollfd input{.fd = listener.get_number(), .events = POLLIN};
     poll(&input, 1, static_cast<int>(timeout / 1ms));
     const std::optional<Descriptor> successor = accept_successor(listener);
-    if (successor && transfer_state(*successor, descriptors)) break;
+    if (!successor || !transfer_state(*successor, descriptors)) continue;
+    // Only the lock records stay open until the successor has them too.
+    close(listener.get_number());
+    for (const int number : descriptors) close(number);
+    receive_message(*successor, kExitTimeout);
+    break;
   }
   _exit(EXIT_SUCCESS);
 }
 
 // Returns false if the unmount has propagated to all other mounts.
-Result<bool> park_connection(MountContext& context) {
+Result<bool> park_connection(MountContext& context, const LockRecorder& lock_recorder) {
   const MountIdentity& mount = context.session.get_identity();
   QFS_ASSIGN_OR_RETURN(const Descriptor state, write_state_file(context));
   MountClone& clone = context.session.get_clone();
@@ -81,9 +87,12 @@ Result<bool> park_connection(MountContext& context) {
   QFS_ASSIGN_OR_RETURN(const Descriptor listener, listen_for_successors(directory));
   const std::array descriptors{state.get_number(), context.session.get_device_descriptor(),
                                tree->get_number()};
+  std::vector<int> kept_numbers = lock_recorder.list_descriptors();
+  kept_numbers.insert(kept_numbers.end(), descriptors.begin(), descriptors.end());
+  kept_numbers.push_back(listener.get_number());
   const pid_t process_id = fork();
   if (process_id < 0) return make_system_error(errno, "fork");
-  if (process_id == 0) wait_for_next_mount(listener, descriptors);
+  if (process_id == 0) wait_for_next_mount(listener, descriptors, kept_numbers);
   QFS_LOG_INFO("pid={} keeps the bind mounts of {} for {} s, for the next mount", process_id,
                mount.path, to_seconds(kParkingTimeout));
   return true;
@@ -120,7 +129,7 @@ Task<void> Handover::serve_successors(Descriptor listener) {
   }
 }
 
-Task<void> Handover::park_bound_mount() {
+Task<void> Handover::park_bound_mount(const LockRecorder& lock_recorder) {
   const MountIdentity& mount = context_.session.get_identity();
   if (geteuid() != 0 || !context_.session.is_receiving() ||
       RelatedMounts::read_from_kernel(mount.device_number).locations.size() <= 1 ||
@@ -130,7 +139,7 @@ Task<void> Handover::park_bound_mount() {
   Drain drain(context_);
   Result<bool> is_parked = make_error(ErrorCode::kBusy, "requests are unfinished");
   if (co_await drain.wait_until_quiescent(loop_.get_time() + kShutdownDrainTimeout))
-    is_parked = park_connection(context_);
+    is_parked = park_connection(context_, lock_recorder);
   if (!is_parked) {
     QFS_LOG_WARNING("the bind mounts of {} end with this process: {}", mount.path,
                     is_parked.error().message);

@@ -8,6 +8,7 @@
 
 namespace quorumfs {
 
+class LockRecorder;
 struct MountContext;
 
 // Passes a mount's connection and state to another process. See docs/design/mount-takeover.md.
@@ -22,7 +23,7 @@ class Handover {
   Task<void> serve_successors(Descriptor listener);
   // If the mount is also bound elsewhere, as in a container, this unmounts it, and leaves its
   // connection to a child process that waits for the next mount at the path.
-  Task<void> park_bound_mount();
+  Task<void> park_bound_mount(const LockRecorder& lock_recorder);
 
  private:
   EventLoop& loop_;

@@ -18,8 +18,8 @@ import pytest
 
 from local_cluster import BINARY, wait_until
 from mount_support import (
-    add_mount, expect_errno, is_process_running, join_processes, open_descriptor, pause_mount,
-    run_as_user, run_container, start_process,
+    FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
+    pause_mount, run_as_user, run_container, start_process,
 )
 from mount_variants import repeat_in_background
 from test_kernel_attributes import requires_root
@@ -396,3 +396,23 @@ def test_container_keeps_its_open_files_across_a_restart(mount, remote, tmp_path
             fifo.write("after")
         wait_until(lambda: (mount.directory / "log").read_text() == "before\nafter")
         assert run_script(f"ls {tmp_path}") == "log"
+
+
+def lock_until_exit(path):
+    fcntl.flock(os.open(path, os.O_RDWR | os.O_CREAT), fcntl.LOCK_EX)
+
+
+@requires_root
+def test_lock_holder_of_a_parked_mount_is_not_fenced_on_another_mount(mount, remote, tmp_path):
+    # In this process, the descriptor would make each execve wait for the parked mount.
+    with run_container(mount.root, f"mount --bind {mount.directory} {tmp_path}"), \
+            FORK_CONTEXT.Pool(1) as holder:
+        holder.apply(lock_until_exit, [mount.directory / "lock"])
+        os.kill(pid := mount.get_pid(), signal.SIGTERM)
+        wait_until(lambda: not is_process_running(pid))
+        try:
+            holder.apply((remote / "output").write_bytes, [b"parked"])
+        finally:
+            mount.run_mount("-o", "rw")
+        holder.apply((remote / "output").write_bytes, [b"resumed"])
+        assert is_locked(remote / "lock", fcntl.flock)
