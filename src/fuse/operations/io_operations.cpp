@@ -27,11 +27,22 @@ constexpr Duration kSizeUpdateTimeout = 1s;
 // For the calls that do not have the deadline of a write.
 constexpr Duration kInvalidationTimeout = 10s;
 
+Failure make_expired_watch_error() {
+  return make_error(ErrorCode::kUnavailable, "no leader has confirmed the file's watch within {} s",
+                    to_seconds(kInvalidationTimeout));
+}
+
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   co_await wait_for_buffered_writes(*node);
-  co_await node->mapping.accesses.wait_for_answered_writes({offset, offset + length});
+  PageAccessQueue& accesses = node->mapping.accesses;
+  const Range range{offset, offset + length};
+  // A read that times out must not discard the stores of a mapping.
+  if (!co_await accesses.wait_for_deferred_commits(range,
+                                                   context.get_time() + kInvalidationTimeout))
+    co_return make_expired_watch_error();
+  co_await accesses.wait_for_answered_writes(range);
   co_return co_await context.client.read_file(node->handle, offset, length);
 }
 
@@ -65,11 +76,7 @@ Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNo
     // No access to a mapping may fail only because the expiry has dropped its pages.
     const bool may_refault = call.number != SYS_sendfile && call.number != SYS_copy_file_range &&
                              accesses.had_pages_at_suspension();
-    if (accesses.are_reads_suspended() && !may_refault) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "no leader has confirmed the file's watch within {} s",
-                           to_seconds(kInvalidationTimeout));
-    }
+    if (accesses.are_reads_suspended() && !may_refault) co_return make_expired_watch_error();
   }
   if (!accesses.are_reads_refused()) co_return Result<void>{};
   co_return make_error(ErrorCode::kFileGone,

@@ -377,6 +377,9 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
       open_file.is_registered_writer && is_exiting(thread_id) && has_fatal_signal(thread_id)) {
     context.client.get_writer_registry().record_failed_write(open_file.node->handle);
   }
+  if (open_file.process_session_id ||
+      open_file.node->lock_owners.contains({file.lock_owner, false}))
+    co_await open_file.node->mapping.accesses.wait_for_answered_writes();
   Result<void> result = co_await flush_open_file(context, file.fh);
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
@@ -398,8 +401,18 @@ KernelRequest::Handler handle_syncfs(KernelRequest& request, fuse_ino_t, size_t 
   const std::vector<Result<void>> results = co_await run_all(std::move(flushes));
   for (const std::shared_ptr<MountNode>& node : nodes)
     co_await node->mapping.accesses.wait_for_answered_writes();
-  co_await request.get_context().syncfs_errors.wait_for_reports();
-  for (const Result<void>& result : results) QFS_CO_RETURN_IF_ERROR(result);
+  SyncfsErrorReporter& reporter = request.get_context().syncfs_errors;
+  Result<void> first_error;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) continue;
+    const bool is_new = buffers[index]->take_syncfs_report();
+    // The kernel passes the loss to the other descriptors. It already has any other error.
+    if (is_new && has_error(results[index], ErrorCode::kFileGone)) reporter.report_loss();
+    if (first_error && (is_new || !reporter.has_reported_all_losses()))
+      first_error = results[index];
+  }
+  co_await reporter.wait_for_reports();
+  QFS_CO_RETURN_IF_ERROR(first_error);
   co_return request.reply_success();
 }
 
@@ -414,8 +427,10 @@ Task<void> release_temporary_file(Client& client, const MountNode& node) {
 // Sent after the last close, which releases flock and open file description locks.
 KernelRequest::Handler handle_release(KernelRequest& request, fuse_ino_t, fuse_file_info file) {
   MountContext& context = request.get_context();
-  co_await context.open_files.at(file.fh).node->mapping.accesses.wait_for_answered_writes();
   const OpenFile open_file = context.open_files.at(file.fh);
+  const auto is_own_lock = [&](const auto& entry) { return entry.second == file.fh; };
+  if (open_file.process_session_id || std::ranges::any_of(open_file.node->lock_owners, is_own_lock))
+    co_await open_file.node->mapping.accesses.wait_for_answered_writes();
   // The node can pass to the next generation once it is closed.
   const FileHandle handle = open_file.node->handle;
   remove_open_file(context, file.fh);

@@ -121,6 +121,11 @@ Task<void> PageAccessQueue::wait_for_answered_writes(Range range) {
   co_await progressed_.wait_until([&] { return std::ranges::none_of(accesses_, is_awaited); });
 }
 
+Task<bool> PageAccessQueue::wait_for_deferred_commits(Range range, Deadline deadline) {
+  return progressed_.wait_until(
+      [this, range] { return !are_reads_suspended_ || !has_page_write(range); }, deadline);
+}
+
 Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline) {
   return progressed_.wait_until([this, range] { return !has_page_write(range); }, deadline);
 }

@@ -63,8 +63,10 @@ class PageAccessQueue {
   bool has_page_read() const;
   bool has_page_write(Range range = {0, UINT64_MAX}) const;
   // Waits for the page writes in `range` that have been answered early. The kernel no longer orders
-  // other calls after them.
+  // other calls after them. It starts their commits during a suspension, which can discard them.
   Task<void> wait_for_answered_writes(Range range = {0, UINT64_MAX});
+  // Waits until no suspension defers the commit of such a page write.
+  Task<bool> wait_for_deferred_commits(Range range, Deadline deadline);
   // Waits until no page write overlaps `range`.
   Task<bool> wait_for_page_writes(Range range, Deadline deadline);
   const RangeSet& get_cached_pages() const { return cached_pages_; }

@@ -44,6 +44,7 @@ Task<void> SyncfsErrorReporter::run_reports() {
   while (std::exchange(has_unreported_loss_, false)) {
     const Result<void> result =
         co_await context_.attribute_refresher.get_accessor().run_call(kNodeId, write_page);
+    has_failed_report_ = !result;
     if (!result) context_.failed_request_log.record_failure({}, result.error());
   }
 }

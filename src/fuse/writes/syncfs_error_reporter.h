@@ -26,6 +26,7 @@ class SyncfsErrorReporter {
   // Waits briefly until the kernel has the losses so far.
   Task<void> wait_for_reports();
   bool is_idle() const { return scope_.get_task_count() == 0; }
+  bool has_reported_all_losses() const { return is_idle() && !has_failed_report_; }
 
   bool is_own_lookup(fuse_req_t request, std::string_view name) const;
   // Answers that lookup, or any request on kNodeId. Call it from the request's callback.
@@ -36,6 +37,8 @@ class SyncfsErrorReporter {
 
   MountContext& context_;
   bool has_unreported_loss_ = false;
+  // Of the last report.
+  bool has_failed_report_ = false;
   TaskScope scope_;
 };
 

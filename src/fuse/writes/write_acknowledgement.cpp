@@ -77,7 +77,6 @@ Result<void> check_buffered_writes(const OpenFile& file) {
 }
 
 Task<Result<void>> flush_open_file(MountContext& context, uint64_t open_handle) {
-  co_await context.open_files.at(open_handle).node->mapping.accesses.wait_for_answered_writes();
   const OpenFile file = context.open_files.at(open_handle);
   // The kernel sends no further requests for a killed call, whose first one has committed all data.
   if (!file.split_writes.empty())

@@ -46,6 +46,8 @@ class WriteBuffer {
   const std::optional<Error>& get_error() const { return error_; }
   // For a new buffer that continues one of another process.
   void set_error(std::optional<Error> error) { error_ = std::move(error); }
+  // Returns whether this is the first call. The buffer must have failed.
+  bool take_syncfs_report() { return !std::exchange(has_syncfs_report_, true); }
   WriteSizer& get_sizer() { return sizer_; }
 
  private:
@@ -103,6 +105,7 @@ class WriteBuffer {
   bool delays_commits_ = false;
   WaitQueue commit_requested_;
   std::optional<Error> error_;
+  bool has_syncfs_report_ = false;
   WaitQueue progressed_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 """A mount without `hard` keeps a mapping usable through an outage that exceeds its timeouts."""
 
+import errno
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,14 +17,21 @@ def test_stores_and_reads_of_a_mapping_outlast_an_outage(start_cluster):
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"old")
     read_end, write_end = os.pipe()
-    with map_file(path) as (_, mapping), ThreadPoolExecutor(1) as executor, \
+    readers = [os.open(path, os.O_RDONLY) for _ in range(2)]
+    with map_file(path) as (_, mapping), ThreadPoolExecutor(3) as executor, \
             open(read_end, "rb", 0) as pipe_reader, open(write_end, "wb", 0) as pipe_writer:
         mapping[:] = b"new"
         cluster.pause_nodes(range(NODE_COUNT))
         time.sleep(1)
         write = executor.submit(pipe_writer.write, mapping)
+        # The calls of another descriptor must not start the timeout of the page write.
+        read = executor.submit(os.pread, readers[0], 3, 0)
+        close = executor.submit(os.close, readers[1])
         time.sleep(OUTAGE_SECONDS)
         cluster.resume_nodes(range(NODE_COUNT))
         assert pipe_reader.read(write.result(60)) == b"new"
         mapping.flush()
+        close.result(60)
+        assert read.exception(60).errno == errno.EIO
+        os.close(readers[0])
     assert path.read_bytes() == b"new"

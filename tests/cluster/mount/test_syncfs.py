@@ -61,18 +61,16 @@ def test_syncfs_reports_a_dropped_write_to_a_buffered_tree(shared_cluster, share
 
 
 @requires_syncfs_request
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the request names no descriptor")
 def test_syncfs_reports_a_write_to_a_deleted_file_once(shared_cluster, shared_directories):
     with add_mount(shared_cluster, "-o", "writeback") as (root, _), \
             open_descriptor(root, os.O_RDONLY) as directory:
         writer = os.open(root / shared_directories[0].name / "file", APPEND_FLAGS)
         (shared_directories[0] / "file").unlink()
         os.write(writer, b"dropped")
-        results = [call_syncfs(directory) for _ in range(2)]
+        results = [call_syncfs(descriptor) for descriptor in (directory, directory, writer, writer)]
         with expect_errno(errno.ESTALE):
             os.close(writer)
-    assert results[0] == errno.ESTALE
-    check_known_issue(results[1] == 0, "the second call reported the same loss")
+    assert results == [errno.ESTALE, 0, errno.EIO, 0]
 
 
 @requires_syncfs_request
