@@ -405,7 +405,9 @@ Task<Result<void>> OpenFileUpdater::update_kernel(FileState& file, RangeSet chan
     QFS_CO_RETURN_IF_ERROR(co_await context_.page_invalidator.invalidate_ranges(
         node->node_id, node->mapping.accesses, std::move(changed_ranges)));
   }
-  QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
+  // The leader may not await the next change, so only the end of the expiry restores the size.
+  if (!file.lease.is_expired || !node->kernel_attributes.is_size_inflated())
+    QFS_CO_RETURN_IF_ERROR(co_await refresher.refresh_attributes(node));
   update_pause_guard(*node);
   file.attributes = attributes;
   co_return Result<void>{};

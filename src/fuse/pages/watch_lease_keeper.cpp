@@ -164,7 +164,8 @@ void WatchLeaseKeeper::check_partition(PartitionId partition_id, PartitionState&
     return entry.second->is_expired || find_protected_node(entry.first);
   };
   if (!std::ranges::any_of(partition.leases, needs_heartbeat)) {
-    partition.confirmed_interval = interval_count_;
+    partition.confirmed_interval = partition.registering_interval = interval_count_;
+    partition.response_interval = interval_count_;
     return;
   }
   // If the leader has dropped the watches, its response starts their registration.
@@ -182,7 +183,14 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
   partition.is_uniform = true;
   for (const auto& [handle, lease] : partition.leases) {
     const bool is_registered = lease->registration_id == partition.registration_id;
-    const bool is_confirmed = is_registered && is_current(partition.confirmed_interval) &&
+    bool is_renewed =
+        is_current(is_registered ? partition.confirmed_interval : partition.registering_interval);
+    // Otherwise page faults would wait for as long as the link is slow.
+    if (!is_renewed && is_current(partition.response_interval)) {
+      const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle);
+      is_renewed = node && node->mapping.accesses.may_have_pages({0, UINT64_MAX});
+    }
+    const bool is_confirmed = is_registered && is_renewed &&
                               (!lease->is_expired || partition.send_time >= lease->expiry_time);
     partition.is_uniform &= is_confirmed;
     if (is_confirmed && std::exchange(lease->is_expired, false)) {
@@ -196,9 +204,8 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
         }
       }
     }
-    // A leader also notifies a mount of the files that it is still registering.
-    if (is_current(partition.confirmed_interval) || is_current(lease->confirmed_interval) ||
-        context_.is_handing_over || context_.is_stopping) {
+    if (is_renewed || is_current(lease->confirmed_interval) || context_.is_handing_over ||
+        context_.is_stopping) {
       continue;
     }
     const std::shared_ptr<MountNode> node = find_protected_node(handle);
@@ -216,11 +223,13 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
 Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   PartitionState& partition = partitions_.at(partition_id);
   const TimePoint send_time = context_.get_time();
+  const uint64_t send_interval = interval_count_;
   const auto response = co_await verify_session(context_.client, partition_id);
   if (!response && context_.client.get_session_set().is_read_only(partition_id)) {
     // No file can change, and the first term that accepts changes starts with a new registration.
     partition.send_time = send_time;
-    partition.confirmed_interval = interval_count_;
+    partition.confirmed_interval = partition.registering_interval = interval_count_;
+    partition.response_interval = interval_count_;
     partition.is_uniform = false;
     for (const auto& [handle, lease] : partition.leases)
       lease->registration_id = partition.registration_id = 0;
@@ -236,7 +245,9 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
     partition.is_uniform = false;
   }
   partition.send_time = send_time;
-  partition.confirmed_interval = interval_count_;
+  partition.confirmed_interval = std::max(partition.confirmed_interval, send_interval);
+  if (response->is_registering()) partition.registering_interval = partition.confirmed_interval;
+  partition.response_interval = interval_count_;
   if (response->watch_timeout_ms() != 0)
     partition.watch_timeout = response->watch_timeout_ms() * 1ms;
   update_leases(partition);

@@ -60,10 +60,14 @@ class WatchLeaseKeeper {
 
     absl::flat_hash_map<FileHandle, WatchLease*> leases;
     Duration watch_timeout;
-    // Of the latest heartbeat that has been answered, and the interval count at that response.
+    // Of the latest heartbeat that has been answered, and the interval count at its start.
     uint64_t registration_id = 0;
     TimePoint send_time;
     uint64_t confirmed_interval = 0;
+    // The same for the latest one that has also confirmed the leases of other registration ids.
+    uint64_t registering_interval = 0;
+    // The interval count at the latest response.
+    uint64_t response_interval = 0;
     // No lease is expired or has another registration id, so a check need not visit them.
     bool is_uniform = false;
     TaskScope heartbeats;

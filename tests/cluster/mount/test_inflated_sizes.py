@@ -15,6 +15,7 @@ from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor, pause_mount
 from test_cut_off_mounts import read_kernel_size
+from test_file_watches import write_until_acknowledged
 from test_page_writes import pytestmark  # noqa: F401
 
 FILE_COUNT = 16
@@ -92,3 +93,20 @@ def test_copy_within_a_file_succeeds_during_an_outage(start_cluster):
         error = copy.exception(60)
     assert error is None or error.errno in (errno.EINVAL, errno.EIO, errno.ETIMEDOUT)
     check_known_issue(error is None, str(error))
+
+
+def test_late_heartbeats_do_not_renew_a_lease(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1])
+    with open_descriptor(cluster.mounts[1] / "log", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(cluster.mounts[0] / "log", os.O_RDONLY) as reader:
+        # A heartbeat and its read barrier take three such delays, which exceed the lease.
+        for index in range(14):
+            cluster.run_command("fault", index, "--network-delay-ms", 90)
+        time.sleep(1)
+        wait_until(lambda: read_kernel_size(reader) > FILE_SIZE, timeout=10)
+        for size in range(1, 6):
+            write_until_acknowledged(writer, b"x" * size)
+            assert read_kernel_size(reader) > FILE_SIZE
+        for index in range(14):
+            cluster.run_command("fault", index, "--clear")
+        wait_until(lambda: read_kernel_size(reader) == 5)
