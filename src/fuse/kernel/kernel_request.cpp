@@ -161,6 +161,12 @@ Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> no
       timeout != context_.recent_timeouts.end() && timeout->second.breaker.is_open(start_time_);
   co_await wait_for_blocked_write(context_, node, context_.nodes.get_inode_id(node_id_), lock,
                                   is_repetition ? 0s : get_blocking_timeout(context_));
+  // The fault is that of a page which only the expiry has dropped. A failure would kill its
+  // process.
+  const PageAccessQueue& accesses = node->mapping.accesses;
+  if (lock == KernelLock::kPage && accesses.are_reads_suspended() &&
+      accesses.had_pages_at_suspension())
+    co_return;
   // The write has no time left for an attempt of its own.
   open_breaker(node->node_id, std::nullopt);
   if (lock == KernelLock::kContents) co_return;

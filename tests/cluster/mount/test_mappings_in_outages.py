@@ -1,10 +1,19 @@
 """A mount without `hard` keeps a mapping usable through an outage that exceeds its timeouts."""
 
 import errno
+import mmap
 import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
+from mount_support import join_processes, open_descriptor, start_process
+from test_blocked_writes import MAX_WRITE_SECONDS
+from test_cut_off_mounts import read_kernel_size
+from test_mapping_limits import wait_for_request
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
 NODE_COUNT = 14
@@ -35,3 +44,25 @@ def test_stores_and_reads_of_a_mapping_outlast_an_outage(start_cluster):
         assert read.exception(60).errno == errno.EIO
         os.close(readers[0])
     assert path.read_bytes() == b"new"
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="the page fault must not fail")
+def test_write_is_refused_in_time_behind_the_fault_of_a_dropped_page(start_cluster):
+    """The fault's process must survive, also while this test is expected to fail."""
+    cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
+    (path := cluster.mounts[0] / "file").write_bytes(b"old")
+    with open_descriptor(path, os.O_WRONLY) as writer, \
+            open_descriptor(path, os.O_RDONLY) as reader, \
+            mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping, ThreadPoolExecutor(1) as executor:
+        assert mapping[:] == b"old"
+        cluster.pause_nodes(range(NODE_COUNT))
+        try:
+            wait_until(lambda: read_kernel_size(reader) > 3)
+            process = start_process(lambda: mapping[0])
+            wait_for_request(process)
+            write = executor.submit(os.pwrite, writer, b"new", 0)
+            is_in_time = bool(wait([write], MAX_WRITE_SECONDS).done)
+        finally:
+            cluster.resume_nodes(range(NODE_COUNT))
+        join_processes(process)
+    check_known_issue(is_in_time, "the write waited for the end of the outage")
