@@ -36,3 +36,12 @@ A mount without the flag cannot be taken over by 0.6.0.
 That is why the inspection of rings and the gathering of parts could not be deleted. The commit that changed this was not found, so release candidates of 7.3 keep the flag.
 
 **Tests.** `tests/cluster/mount/test_waiting_asynchronous_io.py` and `test_ring_entry_matching.py`. `test_asynchronous_io.py` now mounts with `async_dio`.
+
+## Writes with `O_DIRECT` by a kernel thread
+
+A model testing the fix found that large writes with `O_DIRECT` were refused too: under `IORING_SETUP_SQPOLL`, with `IOSQE_ASYNC` or `IOSQE_IO_DRAIN`, and after a link. 0.6.0 had stored them.
+The polling thread was taken for a worker. It is the submitting thread, and is now recognized by its name. The others run after their entry is consumed, so reading ahead for them would be one of the two wrong versions above. They stay refused.
+
+With `IORING_SETUP_SQPOLL` and offset -1, reads and writes of 4 KiB and 4 MiB gave no wrong result, with or without `O_DIRECT` and registered files. With `-o async_dio`, each of those that ran was refused.
+
+**Test.** `test_large_direct_write_of_a_kernel_thread_is_stored`. Its case with `IOSQE_ASYNC` is expected to fail.

@@ -26,6 +26,7 @@ _IORING_OP_OPENAT, _IORING_OP_READ, _IORING_OP_WRITE, _IORING_OP_RENAMEAT = 18, 
 _AT_FDCWD = -100
 _IORING_OFF_SQES = 0x10000000
 _IORING_ENTER_GETEVENTS = 1
+_IORING_ENTER_SQ_WAKEUP = 2
 _MAX_AIO_BATCH_LENGTH = 4
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -210,8 +211,8 @@ def start_aio(
 class _Ring:
     """An io_uring instance with one request in progress at a time."""
 
-    def __init__(self, entry_count: int = 1) -> None:
-        parameters = ctypes.create_string_buffer(120)
+    def __init__(self, entry_count: int = 1, setup_flags: int = 0) -> None:
+        parameters = ctypes.create_string_buffer(struct.pack("8xI", setup_flags), 120)
         self._descriptor = _call_kernel(_IO_URING_SETUP, entry_count, ctypes.addressof(parameters))
         (
             self._completion_entry_count, self._submission_tail_offset, index_array_offset,
@@ -246,7 +247,7 @@ class _Ring:
         self._entries[offset:offset + 64] = entry
         self._request_count += 1
         struct.pack_into("I", self._rings, self._submission_tail_offset, self._request_count)
-        _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, 0, 0, 0)
+        _call_kernel(_IO_URING_ENTER, self._descriptor, 1, 0, _IORING_ENTER_SQ_WAKEUP, 0, 0)
 
     def has_completion(self) -> bool:
         return self._read_integer(self._completion_tail_offset) == self._request_count

@@ -14,6 +14,7 @@ from test_system_calls import requires_io_uring
 
 MIB = 1 << 20
 IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
+IORING_SETUP_SQPOLL, IOSQE_ASYNC = 2, 16
 
 pytestmark = [requires_io_uring, pytest.mark.skipif(
     not system_calls.has_waiting_asynchronous_io(), reason="the mount needs FUSE_ASYNC_DIO")]
@@ -150,3 +151,25 @@ def test_aio_batch_of_appends_with_a_common_prefix_is_stored(shared_directories)
     is_equal = (shared_directories[1] / "file").read_bytes() == b"".join(frames * (not is_refused))
     assert is_equal
     check_known_issue(not is_refused, "the request does not say which of the writes it starts")
+
+
+@pytest.mark.parametrize("setup_flags, entry_flags", [(IORING_SETUP_SQPOLL, 0), pytest.param(
+    0, IOSQE_ASYNC,
+    marks=pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls"))])
+def test_large_direct_write_of_a_kernel_thread_is_stored(
+        shared_directories, setup_flags, entry_flags):
+    path, data = shared_directories[0] / "file", os.urandom(3 * MIB)
+
+    def write_file():
+        ring, buffer = system_calls._Ring(8, setup_flags), ctypes.create_string_buffer(data)
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT | os.O_DIRECT) as descriptor:
+            ring.submit_entry(struct.pack("BB2xiqQI36x", IORING_OP_WRITE, entry_flags, descriptor,
+                                          0, ctypes.addressof(buffer), len(data)))
+            try:
+                assert ring.wait_for_result() == len(data)
+            except OSError as error:
+                assert error.errno == errno.EOPNOTSUPP and path.stat().st_size == 0
+
+    join_processes(start_process(write_file))
+    check_known_issue(path.stat().st_size > 0, "a worker's entry cannot be identified")
+    assert path.read_bytes() == data
