@@ -9,12 +9,11 @@
 **Fix.** A gateway marks its locks with its device number, in the field of the process id. From version 3, the leader keeps such a holder's locks for 3 minutes.
 Once [the logged silence](leader-changes-keep-locks.md) exceeds 11 s, a request with the same mark replaces the conflicting owner in one log entry. Ganesha admits only reclaims during its grace period.
 
-**Cost.** A lock that nobody reclaims blocks other clients for 3 minutes. The first reclaim of an owner with several ranges frees the others until their own reclaims, because an owner that keeps any range would not be fenced.
+**Cost.** A lock that nobody reclaims blocks other clients for 3 minutes.
 
-**Still open** if only Ganesha ends. The kernel closes its files, and the mount releases their locks as for any process.
-Keeping them was considered: the mount still renews its session, so a gateway on another machine could not reclaim them, and the workstations would lose locks that they now get back.
+This fix left two cases, which were [fixed later](nfs-locks-released-before-reclaim.md). If only Ganesha ends, keeping its locks was considered and rejected: the mount still renews its session, so a gateway on another machine could not reclaim them.
 
-**Tests.** `LockOfAFailedGatewayWaitsForTheNextGateway` and `test_lock_of_a_workstation_outlasts_the_delay_of_a_failover`. `test_lock_of_a_workstation_outlasts_the_end_of_the_server` is expected to fail. libnfs does not reclaim, so no test has a real reclaim.
+**Tests.** `LockOfAFailedGatewayWaitsForTheNextGateway` and `test_lock_of_a_workstation_outlasts_the_delay_of_a_failover`. libnfs does not reclaim, so no test has a real reclaim.
 
 ## Listings
 

@@ -11,6 +11,7 @@ import subprocess
 import sys
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -31,7 +32,7 @@ def run_gateway(mount_point, client_pid, directory):
     config_path.write_text(
         configuration.replace("/mnt/render", str(mount_point)).replace("10.1.0.0/16", "127.0.0.1")
         + "NFSV4 { Graceless = true; RecoveryRoot = /run; }")
-    log_path.touch()
+    log_path.write_text("")
     script = f"""{make_isolation_script(mount_point)}
         mount -t tmpfs tmpfs /run && rpcbind &&
         ganesha.nfsd -F -f {config_path} -L {log_path} -p /run/ganesha.pid"""
@@ -120,9 +121,9 @@ class NfsClient:
 
 
 class Gateway:
-    def __init__(self, mount_point, mount_pid, network_thread):
+    def __init__(self, mount_point, mount_pid, network_thread, restart_server):
         self.mount_point, self.mount_pid = mount_point, mount_pid
-        self.network_thread = network_thread
+        self.network_thread, self.restart_server = network_thread, restart_server
 
     def connect_client(self, uid, gid=None, version=3):
         return NfsClient(self.network_thread, uid, uid if gid is None else gid, version)
@@ -144,9 +145,17 @@ def add_gateway(cluster, directory, options="hard,device_minor={}"):
             return stack.enter_context(
                 add_mount(cluster, "-o", options.format(random.randrange(500, 900))))
 
+    def restart_server():
+        server_stack.close()
+        # The processes end after their parent. State 0A is LISTEN.
+        wait_until(lambda: not any(" 0A " in path.read_text()
+                                   for path in Path(f"/proc/{thread_id}/net").glob("tcp*")))
+        server_stack.enter_context(run_gateway(mount_point, thread_id, directory))
+
     with contextlib.ExitStack() as stack:
         mount_point, mount_pid = wait_until(try_mount)
         network_thread = stack.enter_context(ThreadPoolExecutor(1))
         thread_id = network_thread.submit(enter_network_namespace).result()
-        stack.enter_context(run_gateway(mount_point, thread_id, directory))
-        yield Gateway(mount_point, mount_pid, network_thread)
+        server_stack = stack.enter_context(contextlib.ExitStack())
+        restart_server()
+        yield Gateway(mount_point, mount_pid, network_thread, restart_server)

@@ -4,9 +4,12 @@
 #include <linux/posix_acl.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "common/log.h"
 #include "common/posix_acl.h"
+#include "fuse/caller/caller_inspector.h"
+#include "protocol/gateway_locks.h"
 
 namespace quorumfs {
 namespace {
@@ -34,6 +37,12 @@ uint32_t restrict_mode_to_acl(const FileAttributes& attributes) {
   return (attributes.mode & ~(S_IRWXG | S_IRWXO)) | (group_bits << 3) | other_bits;
 }
 
+bool are_hard_links_protected() {
+  char value = '1';
+  std::ifstream("/proc/sys/fs/protected_hardlinks") >> value;
+  return value != '0';
+}
+
 }  // namespace
 
 void NfsGateway::detect_server(const fuse_ctx& caller) {
@@ -59,6 +68,36 @@ uint32_t NfsGateway::get_reported_mode(const FileAttributes& attributes) const {
   // NFS lets a user read any file that the user may execute.
   const uint32_t execute_only_bits = (~mode >> 2) & (S_IXGRP | S_IXOTH);
   return attributes.is_regular_file() ? mode & ~execute_only_bits : mode;
+}
+
+Result<void> NfsGateway::check_hard_link(const FileAttributes& file,
+                                         const FileAttributes& directory) const {
+  const uint32_t file_mode = get_reported_mode(file);
+  const uint32_t directory_mode = get_reported_mode(directory);
+  const auto has_bits = [&](uint32_t bits) { return (file_mode & bits) == bits; };
+  // As safe_hardlink_source() of Linux. A file's owner may always link it.
+  const bool may_group_link = file.is_regular_file() && (file.mode & S_ISUID) == 0 &&
+                              (file.mode & (S_ISGID | S_IXGRP)) != (S_ISGID | S_IXGRP) &&
+                              has_bits(S_IRGRP | S_IWGRP);
+  const bool may_all_link = may_group_link && has_bits(S_IROTH | S_IWOTH);
+  const bool may_writers_link =
+      (directory.uid == 0 || directory.uid == file.uid) &&
+      ((directory_mode & S_IWGRP) == 0 || (may_group_link && directory.gid == file.gid)) &&
+      (directory_mode & S_IWOTH) == 0;
+  if (may_all_link || may_writers_link || !are_hard_links_protected()) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "not every writer of directory_id={} may link inode_id={}",
+                    directory.handle.inode_id, file.handle.inode_id);
+}
+
+void NfsGateway::add_lock_owner(fuse_ino_t node_id, uint64_t owner, pid_t thread_id) {
+  lock_process_ids_[{node_id, owner}] = read_process_id(thread_id);
+}
+
+uint32_t NfsGateway::remove_lock_owner(fuse_ino_t node_id, uint64_t owner) {
+  const auto entry = lock_process_ids_.extract({node_id, owner});
+  // An exiting process loses its program before it closes its files.
+  return entry && !is_ganesha_thread(entry.mapped()) ? kAbandonedLockFlag | entry.mapped() : 0;
 }
 
 }  // namespace quorumfs

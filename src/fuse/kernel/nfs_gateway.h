@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <map>
 #include <tuple>
 
 #include "client/file_types.h"
@@ -26,11 +27,21 @@ class NfsGateway {
   bool may_be_lock_open(pid_t thread_id, int flags) const;
   // Returns the mode for the kernel. On a gateway, it grants nothing that another mount denies.
   uint32_t get_reported_mode(const FileAttributes& attributes) const;
+  // Ganesha links files as root. So this refuses a link that fs.protected_hardlinks would refuse to
+  // any user who may write `directory`. Errors: kNotPermitted.
+  Result<void> check_hard_link(const FileAttributes& file, const FileAttributes& directory) const;
 
-  auto get_state_fields() { return std::tie(is_active_); }
+  // Call it before a thread of the server requests an fcntl lock.
+  void add_lock_owner(fuse_ino_t node_id, uint64_t owner, pid_t thread_id);
+  // Returns the FileLock::process_id of the owner's release by a close. See kAbandonedLockFlag.
+  uint32_t remove_lock_owner(fuse_ino_t node_id, uint64_t owner);
+
+  auto get_state_fields() { return std::tie(is_active_, lock_process_ids_); }
 
  private:
   bool is_active_;
+  // By node id and lock owner.
+  std::map<std::pair<fuse_ino_t, uint64_t>, pid_t> lock_process_ids_;
 };
 
 }  // namespace quorumfs

@@ -239,10 +239,23 @@ KernelRequest::Handler handle_symlink(KernelRequest& request, std::string target
   co_return reply_with_entry(request, {parent, name}, attributes);
 }
 
+Task<Result<void>> check_gateway_link(MountContext& context, InodeId inode_id,
+                                      InodeId directory_id) {
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                          co_await context.client.get_attributes({inode_id, 0}));
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes directory,
+                          co_await context.client.get_attributes({directory_id, 0}));
+  co_return context.nfs_gateway.check_hard_link(file, directory);
+}
+
 KernelRequest::Handler handle_link(KernelRequest& request, fuse_ino_t node_id, fuse_ino_t parent,
                                    std::string name) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
+  if (context.nfs_gateway.is_active() && request.get_caller().uid == 0) {
+    QFS_CO_RETURN_IF_ERROR(co_await check_gateway_link(context, node->handle.inode_id,
+                                                       context.nodes.get_inode_id(parent)));
+  }
   const TimePoint request_time = context.get_time();
   co_await wait_for_buffered_writes(*node);
   QFS_CO_ASSIGN_OR_RETURN(

@@ -161,8 +161,11 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   // Ganesha holds the locks of all workstations, so the loss of one fences only its own file.
   if (context.nfs_gateway.is_server_thread(request.get_caller().pid)) {
     lock.process_session_id = kNoProcessSessionId;
-    if (context.options.device_minor != 0)
+    if (context.options.device_minor != 0) {
       lock.process_id = kGatewayProcessFlag | context.options.device_minor;
+      if (lock.type != LockType::kUnlocked && !lock.is_flock)
+        context.nfs_gateway.add_lock_owner(node->node_id, lock.owner, request.get_caller().pid);
+    }
   } else {
     lock.process_session_id = get_process_session_id(request.get_caller().pid);
   }
@@ -223,11 +226,13 @@ Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t 
                                bool is_flock) {
   // Closing any descriptor releases fcntl locks, also one that has no buffered writes of its own.
   if (node.lock_owners.contains({owner, is_flock})) co_await wait_for_buffered_writes(node);
+  FileLock release{.owner = owner, .is_flock = is_flock};
+  if (!is_flock) release.process_id = context.nfs_gateway.remove_lock_owner(node.node_id, owner);
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
-  node.mapping.shared_pages.record_lock({.owner = owner, .is_flock = is_flock});
-  co_await run_with_deadline(context.client.get_lock_manager().set_lock(
-                                 node.handle.inode_id, {.owner = owner, .is_flock = is_flock}),
-                             context.get_time() + kReleaseTimeout);
+  node.mapping.shared_pages.record_lock(release);
+  co_await run_with_deadline(
+      context.client.get_lock_manager().set_lock(node.handle.inode_id, release),
+      context.get_time() + kReleaseTimeout);
 }
 
 void register_lock_operations(fuse_lowlevel_ops& operations) {

@@ -1,6 +1,7 @@
 #include "metadata/access/mutation_rights.h"
 #include "metadata/operations/operation.h"
 #include "metadata/operations/request_validation.h"
+#include "protocol/gateway_locks.h"
 
 namespace quorumfs {
 namespace {
@@ -22,6 +23,10 @@ Result<proto::MutationResponse> apply_lock(const Mutation& mutation, InodeUpdate
   proto::FileLock lock = request.lock();
   lock.set_client_id(mutation.request.session().client_id());
   PartitionTables& tables = inode.get_tables();
+  if (lock.type() == proto::LOCK_TYPE_UNLOCKED && (lock.process_id() & kAbandonedLockFlag) != 0 &&
+      tables.has_feature(kCorrectionsFeature)) {
+    tables.file_locks.abandon_locks(inode.change_internal_state(), lock);
+  }
   QFS_RETURN_IF_ERROR(tables.file_locks.set_lock(inode.change_internal_state(), lock,
                                                  tables.header.silent_holders()));
   return {};

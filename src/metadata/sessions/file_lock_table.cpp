@@ -51,6 +51,21 @@ proto::FileLockList overlay_lock(const proto::FileLockList& list, const proto::F
   return new_list;
 }
 
+bool is_abandoned(const proto::FileLock& lock) {
+  return (lock.process_id() & kAbandonedLockFlag) != 0;
+}
+
+// Passes the gateway locks of the owner of `reference` to a holder that never renews them.
+void abandon_owner(proto::FileLockList& list, const proto::FileLock& reference) {
+  for (proto::FileLock& lock : *list.mutable_locks()) {
+    if (!has_same_owner(lock, reference) || (lock.process_id() & kGatewayProcessFlag) == 0)
+      continue;
+    // Client ids are random, so each process of the server gets its own holder and timeout.
+    lock.set_client_id(reference.client_id() + reference.process_id());
+    lock.set_process_id(lock.process_id() | kAbandonedLockFlag);
+  }
+}
+
 // Before version 3, there are no `silent_holders`.
 bool may_reclaim_lock(const proto::FileLock& lock, const proto::FileLock& conflict,
                       const proto::SilentHolders& silent_holders) {
@@ -59,8 +74,9 @@ bool may_reclaim_lock(const proto::FileLock& lock, const proto::FileLock& confli
            holder.silence_ms() * 1ms > kGatewayFailureTimeout;
   };
   return (lock.process_id() & kGatewayProcessFlag) != 0 &&
-         lock.process_id() == conflict.process_id() &&
-         std::ranges::any_of(silent_holders.lock_holders(), is_failed_holder);
+         lock.process_id() == (conflict.process_id() & ~kAbandonedLockFlag) &&
+         (is_abandoned(conflict) ||
+          std::ranges::any_of(silent_holders.lock_holders(), is_failed_holder));
 }
 
 std::set<uint64_t> list_clients(const proto::FileLockList& list) {
@@ -163,11 +179,15 @@ Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::Fil
       return make_error(ErrorCode::kWouldBlock, "inode_id={} is locked by client_id={:x}", inode_id,
                         conflict->client_id());
     }
-    // An owner that keeps any range is not fenced.
+    if (!is_abandoned(*conflict)) {
+      // An owner that keeps any range is not fenced.
+      abandon_owner(new_list, *conflict);
+      continue;
+    }
     proto::FileLock release = *conflict;
     release.set_type(proto::LOCK_TYPE_UNLOCKED);
-    release.set_begin(0);
-    release.set_end(UINT64_MAX);
+    release.set_begin(lock.begin());
+    release.set_end(lock.end());
     new_list = overlay_lock(new_list, release);
   }
   new_list = overlay_lock(new_list, lock);
@@ -177,6 +197,14 @@ Result<void> FileLockTable::set_lock(proto::InodeRecord& inode, const proto::Fil
   }
   store_locks(inode, old_list, new_list);
   return {};
+}
+
+void FileLockTable::abandon_locks(proto::InodeRecord& inode, const proto::FileLock& release) {
+  if (!inode.has_file_locks()) return;
+  const proto::FileLockList old_list = load_locks(inode.attributes().inode_id());
+  proto::FileLockList new_list = old_list;
+  abandon_owner(new_list, release);
+  store_locks(inode, old_list, new_list);
 }
 
 void FileLockTable::release_inode_locks(proto::InodeRecord& inode) {

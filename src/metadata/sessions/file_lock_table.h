@@ -33,6 +33,8 @@ class FileLockTable {
   // reclaims. Errors: kWouldBlock, kTooManyLocks.
   Result<void> set_lock(proto::InodeRecord& inode, const proto::FileLock& lock,
                         const proto::SilentHolders& silent_holders);
+  // Call it before set_lock() for a `release` with kAbandonedLockFlag.
+  void abandon_locks(proto::InodeRecord& inode, const proto::FileLock& release);
   void release_inode_locks(proto::InodeRecord& inode);
   void release_client_locks(proto::InodeRecord& inode, uint64_t client_id);
 

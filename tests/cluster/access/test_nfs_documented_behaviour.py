@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import struct
 import uuid
@@ -9,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
+from mount_support import expect_errno
 from nfs_support import REQUIRES_GANESHA, add_gateway
 
 pytestmark = REQUIRES_GANESHA
@@ -32,13 +33,30 @@ def directory(shared_directories):
 
 @pytest.mark.skipif(Path("/proc/sys/fs/protected_hardlinks").read_text() != "1\n",
                     reason="needs fs.protected_hardlinks=1")
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue nfs-unprotected-hard-links")
-def test_workstation_cannot_link_a_private_file(gateway, directory):
-    (directory / "private").touch(0o600)
-    paths = [f"/{directory.name}/{name}".encode() for name in ("private", "link")]
-    with contextlib.suppress(PermissionError):
+@pytest.mark.parametrize("directory_owner, directory_mode, file_owner, file_mode, is_allowed", [
+    ((0, 0), 0o777, (0, 0), 0o600, False),
+    ((0, 0), 0o777, (0, 0), 0o646, False),
+    ((0, 0), 0o777, (0, 0), 0o4666, False),
+    ((0, 0), 0o777, (0, 0), 0o666, True),
+    ((USER_ID, USER_ID), 0o755, (0, 0), 0o644, False),
+    ((USER_ID, USER_ID), 0o755, (USER_ID, USER_ID), 0o400, True),
+    ((0, USER_ID), 0o775, (0, USER_ID), 0o644, False),
+    ((0, USER_ID), 0o775, (0, 0), 0o664, False),
+    ((0, USER_ID), 0o775, (0, USER_ID), 0o2674, False),
+    ((0, USER_ID), 0o775, (0, USER_ID), 0o664, True),
+])
+def test_workstation_links_only_what_every_writer_of_the_directory_may_link(
+    gateway, directory, directory_owner, directory_mode, file_owner, file_mode, is_allowed
+):
+    (directory / "file").touch()
+    for path, owner, mode in [(directory, directory_owner, directory_mode),
+                              (directory / "file", file_owner, file_mode)]:
+        os.chown(path, *owner)
+        path.chmod(mode)
+    paths = [f"/{directory.name}/{name}".encode() for name in ("file", "link")]
+    with contextlib.nullcontext() if is_allowed else expect_errno(errno.EPERM):
         gateway.connect_client(USER_ID).call_function("link", *paths)
-    check_known_issue(not (directory / "link").exists(), "the link was created")
+    assert (directory / "link").exists() == is_allowed
 
 
 def test_workstation_does_not_keep_a_deleted_temporary_file(gateway, directory):

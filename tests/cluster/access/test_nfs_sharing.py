@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor, pause_mount
 from nfs_support import REQUIRES_GANESHA, add_gateway, run_as_server
@@ -17,6 +16,7 @@ from nfs_support import REQUIRES_GANESHA, add_gateway, run_as_server
 pytestmark = REQUIRES_GANESHA
 
 NFS4_F_TLOCK = 1
+NFS4_F_ULOCK = 2
 
 
 @pytest.fixture
@@ -110,10 +110,30 @@ def test_lock_of_a_workstation_outlasts_the_delay_of_a_failover(gateway, directo
             assert not try_lock(descriptor)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="nfs-server-exit-loses-locks")
-def test_lock_of_a_workstation_outlasts_the_end_of_the_server(gateway, directory, tmp_path):
+def test_lock_of_a_workstation_outlasts_the_end_of_the_server(gateway, directory):
+    def lock_as_workstation():
+        client = gateway.connect_client(5001, version=4)
+        file = client.open_file(f"/{directory.name}/file", os.O_RDWR)
+        client.call_function("lockf", file, NFS4_F_TLOCK, ctypes.c_uint64(1))
+        return client, file
+
     (directory / "file").touch()
-    program = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'w').detach(), fcntl.LOCK_EX)"
+    (directory / "file").chmod(0o666)
+    lock_as_workstation()
+    gateway.restart_server()
+    with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
+        assert not try_lock(descriptor)
+        # The server has no grace period, so a new lock acts as a reclaim.
+        client, file = lock_as_workstation()
+        client.write_bytes(file, 0, b"data")
+        assert not try_lock(descriptor)
+        client.call_function("lockf", file, NFS4_F_ULOCK, ctypes.c_uint64(1))
+        assert try_lock(descriptor)
+
+
+def test_close_by_a_running_server_releases_its_lock(gateway, directory, tmp_path):
+    (directory / "file").touch()
+    program = "import fcntl, sys\nwith open(sys.argv[1], 'w') as f: fcntl.lockf(f, fcntl.LOCK_EX)"
     run_as_server(tmp_path, program, gateway.mount_point / directory.name / "file")
     with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
-        check_known_issue(not try_lock(descriptor), "another client has taken the lock")
+        assert try_lock(descriptor)

@@ -388,6 +388,43 @@ TEST_F(ClientLockTest, LockOfAFailedGatewayWaitsForTheNextGateway) {
   EXPECT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
 }
 
+// The parameter is whether the mount outlives its NFS server.
+class GatewayReclaimTest : public ClientLockTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Failures, GatewayReclaimTest, testing::Bool());
+
+TEST_P(GatewayReclaimTest, OtherRangeOfTheOwnerWaitsForItsOwnReclaim) {
+  const auto lock_byte = [&](Client& client, uint64_t offset, uint32_t process_id) {
+    return run(client,
+               client.get_lock_manager().set_lock(file.inode_id, {.owner = 1,
+                                                                  .type = LockType::kExclusive,
+                                                                  .begin = offset,
+                                                                  .end = offset + 1,
+                                                                  .process_id = process_id}));
+  };
+  for (const uint64_t offset : {0, 2})
+    ASSERT_TRUE(is_ok(lock_byte(*first, offset, kGatewayProcessFlag | 500)));
+  if (GetParam()) {
+    const FileLock release{.owner = 1, .process_id = kAbandonedLockFlag | 1234};
+    ASSERT_TRUE(is_ok(run(*first, first->get_lock_manager().set_lock(file.inode_id, release))));
+  } else {
+    simulator.get_host("first").set_paused(true);
+    simulator.run_for(15s);
+  }
+  EXPECT_TRUE(is_error(lock_byte(*second, 0, kGatewayProcessFlag | 501), ErrorCode::kWouldBlock));
+  EXPECT_TRUE(is_ok(lock_byte(*second, 0, kGatewayProcessFlag | 500)));
+  simulator.get_host("first").set_paused(false);
+  if (!GetParam()) {
+    EXPECT_TRUE(is_error(append_text(*first, "a"), ErrorCode::kLockLost));
+    ASSERT_TRUE(
+        is_ok(run(*first, first->get_lock_manager().set_lock(file.inode_id, {.owner = 1}))));
+  }
+  simulator.run_for(kGatewayLockTimeout - 2 * lock_timeout);
+  EXPECT_TRUE(is_error(lock_byte(*first, 2, 1), ErrorCode::kWouldBlock));
+  simulator.run_for(3 * lock_timeout);
+  EXPECT_TRUE(is_ok(lock_byte(*first, 2, 1)));
+  EXPECT_TRUE(is_error(lock_byte(*first, 0, 1), ErrorCode::kWouldBlock));
+}
+
 TEST_F(ClientLockTest, DeletedFileStaysUntilItsLastLockEnds) {
   ASSERT_TRUE(is_ok(set_lock(*first, LockType::kExclusive)));
   create_file("file", CreateMode::kRecreate);
