@@ -7,8 +7,4 @@ Found by models testing the administration commands and volumes.
 | After a lossy recovery, `unpublish` gave `not_empty` for ever | It took a lost directory for one whose entry was removed too | It removes the entry, whose name nothing else can have taken in a published parent | `test_published_tree_with_a_lost_directory_can_be_unpublished` |
 | A converted published directory had no `.snapshots` for 10 minutes | Its cached attributes had the old volume | That lookup fetches them again, at the cost of one query | `test_converted_directory_has_the_snapshots_of_its_new_volume` |
 
-## Still open
-
-A process that entered a directory before `publish`, on a mount that did not use it again, gets an empty listing after `unpublish`. The inode is deleted, so nothing says that it was published.
-`ESTALE` for every directory that another client has removed would fail concurrent runs of `rm -rf` and `find`, which ignore only `ENOENT`. It was not built.
-The test is `test_process_that_entered_before_publish_gets_estale`.
+A third fault was the [empty listing after `unpublish`](unpublished-empty-listing.md).

@@ -76,6 +76,10 @@ Result<proto::MutationResponse> drop_link(const Mutation& mutation, InodeUpdate&
   }
   proto::MutationResponse response = make_attributes_response(inode);
   if (attributes.link_count() > 0) return response;
+  if (PartitionTables& tables = inode.get_tables();
+      attributes.is_removing() && tables.has_feature(kCorrectionsFeature)) {
+    tables.store.put(keys::FixedKey(keys::kUnpublishedDirectoryTag, attributes.inode_id()), {});
+  }
   if (S_ISREG(attributes.mode()) &&
       (mutation.log_revision >= LogRevision::kRelease04 || mutation.request.has_rename_entry())) {
     inode.get_tables().retained_files.add_file(inode.get_record(), mutation.time_ns);

@@ -18,11 +18,15 @@ Result<InodeId> find_parent_id(const PartitionTables& tables, InodeId directory_
   QFS_RETURN_IF_ERROR(validate_partition(directory_id, tables.partition_id));
   proto::InodeRecord buffer;
   const proto::InodeRecord* directory = tables.inodes.find_inode(directory_id, buffer);
-  QFS_RETURN_IF_ERROR(check_directory(directory, directory_id));
-  // A client would cache an absent name or a partial listing.
-  if (directory->attributes().is_removing() && !is_for_removal) {
-    return make_error(ErrorCode::kFileGone, "directory_id={} is being unpublished", directory_id);
+  // A client would take the absent names and the partial listing for those of the published tree.
+  if (!is_for_removal &&
+      (directory != nullptr
+           ? directory->attributes().is_removing()
+           : tables.store.get(keys::FixedKey(keys::kUnpublishedDirectoryTag, directory_id))
+                 .has_value())) {
+    return make_error(ErrorCode::kFileGone, "directory_id={} was unpublished", directory_id);
   }
+  QFS_RETURN_IF_ERROR(check_directory(directory, directory_id));
   return directory->attributes().parent_id();
 }
 

@@ -14,6 +14,7 @@ namespace quorumfs::keys {
 
 inline constexpr char kSnapshotCatalogTag = '1';
 inline constexpr char kSnapshotStateTag = '2';
+inline constexpr char kUnpublishedDirectoryTag = '3';
 inline constexpr char kPreservedIndexTag = 'A';
 inline constexpr char kBranchTag = 'B';
 inline constexpr char kCoordinatorTag = 'C';

@@ -8,7 +8,6 @@ import sys
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import wait_until
 from mount_support import expect_errno, open_descriptor
@@ -92,17 +91,16 @@ def test_names_outside_the_tree_are_validated(trees):
     assert (trees[1].with_name("moved") / "package/link").read_bytes() == MODULE_TEXT
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue unpublished-empty-listing")
 def test_process_that_entered_before_publish_gets_estale(shared_cluster, shared_directories):
     tree = shared_directories[0] / "early"
     (tree / "package").mkdir(parents=True)
     with open_descriptor(tree, os.O_RDONLY) as directory:
         shared_cluster.run_command("publish", "--yes", get_cluster_path(tree))
         shared_cluster.run_command("unpublish", get_cluster_path(tree))
-        try:
-            check_known_issue(os.listdir(directory) == ["package"], "the listing is empty")
-        except OSError as error:
-            assert error.errno == errno.ESTALE
+        for call in [lambda: os.listdir(directory), lambda: os.stat("package", dir_fd=directory)]:
+            with expect_errno(errno.ESTALE):
+                call()
+    assert not tree.exists()
 
 
 def test_converted_directory_has_the_snapshots_of_its_new_volume(shared_cluster, trees):
