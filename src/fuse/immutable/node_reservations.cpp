@@ -3,11 +3,13 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "client/metadata_session.h"
 #include "client/volumes/write_space.h"
 #include "fuse/caller/open_calls.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/snapshots/search_permission.h"
+#include "protocol/metadata_methods.h"
 
 namespace quorumfs {
 namespace {
@@ -35,9 +37,23 @@ Task<bool> may_be_refused(MountContext& context, pid_t thread_id, const FileAttr
       !co_await check_write_space(context.client, file.handle.inode_id);
 }
 
+// Returns the result of a recreation of `handle`. A restore or recovery makes it skip generations.
+Task<Result<FileHandle>> fetch_next_handle(Client& client, FileHandle handle) {
+  if (client.get_cluster_view().get_map()->rollback_epoch() != 0) {
+    proto::GetAttributesRequest request;
+    request.add_inode_ids(handle.inode_id);
+    QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                            co_await client.get_metadata_session().send_query(
+                                get_inode_partition(handle.inode_id), kGetAttributes, request,
+                                client.get_operation_deadline()));
+    handle.generation = std::max(handle.generation, response.generation_floor());
+  }
+  co_return FileHandle{handle.inode_id, handle.generation + 1};
+}
+
 }  // namespace
 
-Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
+Task<Result<std::optional<NodeSelector::Selection>>> NodeReservations::select_node(
     NodeSelector::Lookup lookup) {
   const FileAttributes& file = lookup.attributes;
   if (!file.may_need_recreation()) co_return std::nullopt;
@@ -54,7 +70,10 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
   if (needs_reservation)
     needs_reservation = !co_await is_overlay_lookup(context_.caller_inspector, thread_id);
   // The kernel detaches the mounts on an entry whose node changes.
-  if (!needs_reservation || context_.mount_table_monitor.leads_to_mount_point(lookup.entry)) {
+  if (needs_reservation)
+    needs_reservation =
+        !co_await context_.mount_table_monitor.is_mount_point(lookup.entry, thread_id);
+  if (!needs_reservation) {
     end_call(thread_id);
     detach_node_with_other_id(file);
     co_return std::nullopt;
@@ -63,7 +82,9 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
   NodeTable& nodes = context_.nodes;
   std::shared_ptr<MountNode> node;
   if (file.is_frozen) {
-    node = co_await find_next_node(file);
+    QFS_CO_ASSIGN_OR_RETURN(const FileHandle next_handle,
+                            co_await fetch_next_handle(context_.client, file.handle));
+    node = co_await find_next_node(file, next_handle);
     ++node->lookup_count;
   } else {
     node = nodes.add_reference(file);
@@ -76,9 +97,9 @@ Task<std::optional<NodeSelector::Selection>> NodeReservations::select_node(
   co_return NodeSelector::Selection{.node_id = node->node_id, .is_cacheable = false};
 }
 
-Task<std::shared_ptr<MountNode>> NodeReservations::find_next_node(FileAttributes file) {
+Task<std::shared_ptr<MountNode>> NodeReservations::find_next_node(FileAttributes file,
+                                                                  FileHandle next_handle) {
   NodeTable& nodes = context_.nodes;
-  const FileHandle next_handle{file.handle.inode_id, file.handle.generation + 1};
   // A truncation has overtaken the lookup's response, or a restore has undone that generation.
   if (nodes.find_node(next_handle) && co_await context_.client.get_attributes(next_handle)) {
     if (std::shared_ptr<MountNode> node = nodes.find_node(next_handle)) co_return node;
@@ -88,7 +109,7 @@ Task<std::shared_ptr<MountNode>> NodeReservations::find_next_node(FileAttributes
     if (reserved->handle.generation >= file.handle.generation) co_return reserved;
     if (!nodes.find_node(file.handle)) co_return nodes.add_node(file);
   }
-  co_return nodes.add_private_node(file);
+  co_return nodes.add_private_node(file, next_handle);
 }
 
 // Only a node with the generation's own id gives file handles that are valid on other mounts.
@@ -126,6 +147,11 @@ void NodeReservations::defer_open(pid_t thread_id, MountNode& node, DeferredOpen
   calls_[thread_id].open = open;
 }
 
+std::optional<NodeReservations::DeferredOpen> NodeReservations::find_deferred_open(
+    pid_t thread_id, const MountNode& node) const {
+  return has_reserved(thread_id, node) ? calls_.at(thread_id).open : std::nullopt;
+}
+
 Task<void> NodeReservations::wait_for_truncations(MountNode& node) {
   ReservationState& reservation = node.reservation;
   co_await changed_.wait_until([&] { return reservation.thread_ids.empty(); },
@@ -150,8 +176,7 @@ void NodeReservations::record_release(MountNode& node, pid_t thread_id, uint64_t
 
 std::optional<NodeReservations::DeferredOpen> NodeReservations::finish_call(pid_t thread_id,
                                                                             MountNode& node) {
-  std::optional<DeferredOpen> open;
-  if (has_reserved(thread_id, node)) open = calls_.at(thread_id).open;
+  const std::optional<DeferredOpen> open = find_deferred_open(thread_id, node);
   if (open) node.reservation.deferred_open_handles.erase(open->open_handle);
   end_call(thread_id);
   return open;

@@ -29,7 +29,8 @@ class NodeReservations {
   explicit NodeReservations(MountContext& context) : context_(context) {}
 
   // Returns a reserved node if the lookup's call needs one. It changes nothing in the cluster.
-  Task<std::optional<NodeSelector::Selection>> select_node(NodeSelector::Lookup lookup);
+  // Errors: those of a query.
+  Task<Result<std::optional<NodeSelector::Selection>>> select_node(NodeSelector::Lookup lookup);
   // Returns whether the thread's last lookup has reserved `node`.
   bool has_reserved(pid_t thread_id, const MountNode& node) const;
   // Returns whether the kernel has already repeated the thread's call.
@@ -38,6 +39,7 @@ class NodeReservations {
   // Returns whether the thread's OPEN precedes its truncation of a reserved node.
   Task<bool> must_defer_open(pid_t thread_id, const MountNode& node, int flags);
   void defer_open(pid_t thread_id, MountNode& node, DeferredOpen open);
+  std::optional<DeferredOpen> find_deferred_open(pid_t thread_id, const MountNode& node) const;
   // Lets the calls that have reserved `node` finish before an OPEN that is not deferred.
   Task<void> wait_for_truncations(MountNode& node);
   // Waits briefly until the node may change its generation, and returns whether it may.
@@ -70,7 +72,7 @@ class NodeReservations {
     fuse_ino_t refused_node_id = 0;
   };
 
-  Task<std::shared_ptr<MountNode>> find_next_node(FileAttributes file);
+  Task<std::shared_ptr<MountNode>> find_next_node(FileAttributes file, FileHandle next_handle);
   void detach_node_with_other_id(const FileAttributes& file);
   void start_call(pid_t thread_id, Call call);
   void end_call(pid_t thread_id);

@@ -35,6 +35,8 @@ Task<Result<FileAttributes>> truncate_deleted_file(MountContext& context, pid_t 
     co_return reservations.refuse_call(thread_id, node);
   }
   node.mapping.has_final_pages = false;
+  if (const auto open = reservations.find_deferred_open(thread_id, node))
+    context.open_files.at(open->open_handle).reads_as_empty = true;
   co_return node.kernel_attributes.get_latest();
 }
 

@@ -31,6 +31,12 @@ std::vector<EntryKey> list_entries(const NodeTable& nodes, const std::string& pa
   return entries;
 }
 
+bool has_entry(const NodeTable& nodes, const std::set<std::string>& paths, EntryKey entry) {
+  return std::ranges::any_of(paths, [&](const std::string& path) {
+    return std::ranges::count(list_entries(nodes, path), entry) > 0;
+  });
+}
+
 // Returns whether the kernel last found `file` at `names`, even if that has been replaced since.
 bool was_at_path(const NodeTable& nodes, const MountNode& file,
                  const std::vector<std::string>& names) {
@@ -57,9 +63,17 @@ void MountTableMonitor::record_lookup(EntryKey entry) {
 }
 
 bool MountTableMonitor::leads_to_mount_point(EntryKey entry) const {
-  return std::ranges::any_of(covered_paths_, [&](const std::string& path) {
-    return std::ranges::count(list_entries(context_.nodes, path), entry) > 0;
-  });
+  return has_entry(context_.nodes, covered_paths_, entry);
+}
+
+Task<bool> MountTableMonitor::is_mount_point(EntryKey entry, pid_t thread_id) {
+  if (!context_.nodes.find_node_at_entry(entry)) co_return false;
+  const auto read_table = [device_number = context_.session.get_identity().device_number,
+                           thread_id] {
+    return RelatedMounts::read_from_thread(device_number, thread_id);
+  };
+  const RelatedMounts mounts = co_await reader_thread_.run_call(read_table);
+  co_return has_entry(context_.nodes, mounts.covered_paths, entry) || leads_to_mount_point(entry);
 }
 
 void MountTableMonitor::record_new_entry(const MountNode& node, EntryKey entry) {

@@ -25,6 +25,8 @@ class MountTableMonitor {
   void record_lookup(EntryKey entry);
   // Returns whether the kernel would detach a mount if it invalidated `entry`.
   bool leads_to_mount_point(EntryKey entry) const;
+  // The same for a file. It also finds the mounts that the thread has got since the last poll.
+  Task<bool> is_mount_point(EntryKey entry, pid_t thread_id);
   // Call it before `entry` replaces the one entry that `node` records, which may be bind-mounted.
   void record_new_entry(const MountNode& node, EntryKey entry);
   auto get_state_fields() {

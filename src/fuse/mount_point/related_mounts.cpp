@@ -58,4 +58,11 @@ RelatedMounts RelatedMounts::read_from_kernel(dev_t device_number) {
   return mounts;
 }
 
+RelatedMounts RelatedMounts::read_from_thread(dev_t device_number, pid_t thread_id) {
+  RelatedMounts mounts;
+  add_table(read_mount_table("/proc/" + std::to_string(thread_id) + "/mountinfo"), device_number,
+            mounts);
+  return mounts;
+}
+
 }  // namespace quorumfs

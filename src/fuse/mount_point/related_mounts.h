@@ -12,6 +12,8 @@ namespace quorumfs {
 struct RelatedMounts {
   // It reads only /proc, which takes a few microseconds per process.
   static RelatedMounts read_from_kernel(dev_t device_number);
+  // Only the mounts that are visible to the thread.
+  static RelatedMounts read_from_thread(dev_t device_number, pid_t thread_id);
 
   // MountTableEntry::root of each mount of the file system, by mount id.
   std::map<int, std::string> roots;

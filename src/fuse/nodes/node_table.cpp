@@ -33,8 +33,8 @@ std::shared_ptr<MountNode> NodeTable::add_node(const FileAttributes& attributes,
   return node;
 }
 
-std::shared_ptr<MountNode> NodeTable::add_private_node(const FileAttributes& attributes) {
-  const FileHandle next_handle{attributes.handle.inode_id, attributes.handle.generation + 1};
+std::shared_ptr<MountNode> NodeTable::add_private_node(const FileAttributes& attributes,
+                                                       FileHandle next_handle) {
   std::shared_ptr<MountNode> node =
       add_detached_node(attributes, make_persistent_node_id(next_handle));
   node->mapping.has_private_pages = true;

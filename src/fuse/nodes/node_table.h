@@ -142,8 +142,9 @@ class NodeTable {
   // It gets the persistent id, unless that is in use or `is_temporary`. It can also be the inode's
   // reserved node.
   std::shared_ptr<MountNode> add_node(const FileAttributes& attributes, bool is_temporary = false);
-  // Adds a detached node of a frozen generation, with the ids that the next one is likely to have.
-  std::shared_ptr<MountNode> add_private_node(const FileAttributes& attributes);
+  // Adds a detached node of a frozen generation, with the ids of `next_handle`.
+  std::shared_ptr<MountNode> add_private_node(const FileAttributes& attributes,
+                                              FileHandle next_handle);
   // An inode has at most one reserved node.
   void reserve_node(MountNode& node);
   void end_reservation(MountNode& node);

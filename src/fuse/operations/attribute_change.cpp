@@ -96,6 +96,16 @@ bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_fi
   return false;
 }
 
+// The SETATTR of an open with O_TRUNC names no handle.
+OpenFile* find_last_open_file(MountContext& context, const MountNode& node, pid_t thread_id) {
+  uint64_t last_handle = 0;
+  for (const auto& [open_handle, file] : context.open_files) {
+    if (file.node.get() == &node && file.origin.thread_id == thread_id)
+      last_handle = std::max(last_handle, open_handle);
+  }
+  return last_handle == 0 ? nullptr : &context.open_files.at(last_handle);
+}
+
 }  // namespace
 
 Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, const MountNode& node,
@@ -148,6 +158,9 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
     };
     if (changes.size != 0 || call.number == SYS_truncate) {
       QFS_CO_RETURN_IF_ERROR(co_await change_replacement(request, node, truncate));
+    } else if (call.number != SystemCall::kUnknown) {
+      if (OpenFile* file = find_last_open_file(context, node, request.get_caller().pid))
+        file->reads_as_empty = true;
     }
   }
   // The reply describes the old generation, which descriptors and mappings may still read.

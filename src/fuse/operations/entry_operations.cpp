@@ -26,8 +26,9 @@ Task<Result<NodeSelector::Selection>> select_node(KernelRequest& request, EntryK
   NodeSelector& selector = context.node_selector;
   const NodeSelector::Lookup lookup{request.get_caller().pid, entry, attributes,
                                     context.get_time()};
-  if (const auto selection = co_await context.frozen_files.get_reservations().select_node(lookup))
-    co_return *selection;
+  QFS_CO_ASSIGN_OR_RETURN(const std::optional<NodeSelector::Selection> reserved,
+                          co_await context.frozen_files.get_reservations().select_node(lookup));
+  if (reserved) co_return *reserved;
   if (const auto directory = context.directory_relocator.find_directory(lookup.thread_id);
       directory && directory->handle == attributes.handle) {
     co_return selector.offer_move(lookup, *directory);
@@ -115,11 +116,13 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   MountContext& context = request.get_context();
   TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
-  // If the lookup of a repeated open fails, no truncation follows, unless the open has O_CREAT.
+  // The record of a repeated open that has failed ends with the next other call on that name.
   decltype(context.stale_opens)::node_type stale_open;
   if (const auto found = context.stale_opens.find(request.get_caller().pid);
       found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
     stale_open = context.stale_opens.extract(found);
+    if (co_await is_truncating_call(context.caller_inspector, request.get_caller().pid) == false)
+      stale_open = {};
   }
   if (name != kSnapshotDirectoryName && co_await precedes_exclusive_creation(request, parent)) {
     co_return send_entry(request, {});
@@ -136,12 +139,8 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
                                               context.get_time());
     if (name == kSnapshotDirectoryName)
       co_return co_await reply_with_snapshot_directory(request, parent);
-    if (stale_open &&
-        ((co_await read_open_flags(context.caller_inspector, request.get_caller().pid))
-             .value_or(0) &
-         O_CREAT) != 0) {
-      context.stale_opens.insert(std::exchange(stale_open, {}));
-    }
+    // A second lookup follows a failed revalidation.
+    if (stale_open) context.stale_opens.insert(std::exchange(stale_open, {}));
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
   if (!found.attributes) {

@@ -34,6 +34,7 @@ Failure make_expired_watch_error() {
 
 Task<Result<Buffer>> read_open_file(MountContext& context, uint64_t open_handle, uint64_t offset,
                                     uint64_t length) {
+  if (context.open_files.at(open_handle).reads_as_empty) co_return Buffer();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   co_await wait_for_buffered_writes(*node);
   PageAccessQueue& accesses = node->mapping.accesses;

@@ -151,6 +151,7 @@ Result<proto::GetAttributesResponse> get_attributes(const PartitionTables& table
                                                     const proto::GetAttributesRequest& request) {
   QFS_RETURN_IF_ERROR(validate_list_length("inode_ids", request.inode_ids_size(), kMaxPageLength));
   proto::GetAttributesResponse response;
+  response.set_generation_floor(tables.header.generation_floor());
   proto::InodeRecord buffer;
   for (const InodeId inode_id : request.inode_ids()) {
     QFS_RETURN_IF_ERROR(validate_partition(inode_id, tables.partition_id));

@@ -46,6 +46,63 @@ def test_setxattr_by_path_succeeds_during_replacements(shared_directories):
     check_known_issue(counts["ESTALE"] == 0, str(counts))
 
 
+def test_truncating_open_gives_no_estale_beside_a_cleanup(shared_directories):
+    def create_file():
+        os.close(os.open(local / "file", os.O_WRONLY | os.O_CREAT))
+
+    local, remote = shared_directories
+    with repeat_in_background(create_file, 2), \
+            repeat_in_background(lambda: (remote / "file").unlink(missing_ok=True), 1):
+        counts = count_errors(lambda: os.close(os.open(local / "file", os.O_WRONLY | os.O_TRUNC)))
+    assert set(counts) <= {"success", "ENOENT"}, counts
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue twice-replaced-file")
+def test_truncate_by_path_succeeds_during_replacements_of_open_files(shared_directories):
+    def replace_file():
+        path = local / str(os.getpid())
+        with open_descriptor(path, os.O_WRONLY | os.O_CREAT):
+            (remote / path.name).rename(remote / "file")
+            time.sleep(0.005)
+
+    local, remote = shared_directories
+    with repeat_in_background(replace_file, 4):
+        counts = count_errors(lambda: os.truncate(local / "file", 0), duration=2)
+    assert set(counts) <= {"success", "ESTALE"}, counts
+    check_known_issue(counts["ESTALE"] == 0, str(counts))
+
+
+def sample_truncating_opens(directories, is_write_once, inspect_descriptor):
+    """Count the results of `inspect_descriptor`, for opens beside constant replacements."""
+    def replace_file():
+        path = remote / str(os.getpid())
+        path.write_bytes(b"replaced")
+        path.rename(remote / "file")
+
+    def open_file():
+        with open_descriptor(local / "file", os.O_RDWR | os.O_CREAT | os.O_TRUNC) as descriptor:
+            return inspect_descriptor(descriptor)
+
+    local, remote = directories
+    os.setxattr(local, "quorumfs.write_once", b"%d" % is_write_once)
+    with repeat_in_background(replace_file, 3):
+        return collections.Counter(open_file() for _ in range(200))
+
+
+@pytest.mark.parametrize("is_write_once", [False, True])
+def test_truncating_open_reads_nothing_during_replacements(shared_directories, is_write_once):
+    counts = sample_truncating_opens(shared_directories, is_write_once,
+                                     lambda descriptor: os.pread(descriptor, 99, 0))
+    assert set(counts) == {b""}, counts
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue size-after-replacements")
+def test_truncating_open_has_size_0_during_replacements(shared_directories):
+    counts = sample_truncating_opens(shared_directories, False,
+                                     lambda descriptor: os.fstat(descriptor).st_size)
+    check_known_issue(set(counts) == {0}, str(counts))
+
+
 @pytest.mark.parametrize("name", ["user.tag", "quorumfs.buffered"])
 def test_setxattr_by_path_succeeds_during_recreations(shared_cluster, shared_directories, name):
     path = shared_directories[0] / "file"

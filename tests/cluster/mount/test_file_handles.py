@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from library_support import quorumfs
+from local_cluster import wait_until
 from mount_support import add_mount, expect_errno, open_descriptor
 from test_kernel_attributes import requires_root
 
@@ -104,3 +105,18 @@ def test_handle_is_valid_beside_an_open_earlier_generation(
             file_system.recreate(f"/{writer.name}/frame").close()
         with open_handle(reader, get_handle(writer / "frame")) as file:
             assert os.fstat(file).st_size == 0
+
+
+def test_handle_of_a_frame_that_is_rendered_again_after_a_restore(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2)
+    writer, reader = cluster.mounts
+    cluster.run_command("write-once", "on", "/")
+    cluster.run_command("put", "-", "/frame", input="old")
+    cluster.run_command("admin", "backup", cluster.directory / "backup")
+    cluster.run_command("admin", "restore", cluster.directory / "backup", "--yes")
+    wait_until(lambda: os.getxattr(writer / "frame", "quorumfs.frozen") == b"1")
+    with open_descriptor(writer / "frame", os.O_WRONLY | os.O_TRUNC | os.O_DSYNC) as descriptor:
+        os.write(descriptor, b"new")
+        for source, target in [(writer, reader), (reader, writer)]:
+            with open_handle(target, get_handle(source / "frame")) as file:
+                assert os.pread(file, 9, 0) == b"new"

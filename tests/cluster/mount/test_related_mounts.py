@@ -71,3 +71,16 @@ def test_bind_mounted_file_with_another_name_keeps_its_contents(shared_directori
         wait_until(lambda: is_file_reclaimed(unbound))
         time.sleep(1)
         assert run_script(f"cat {tmp_path / 'target'}") == "old"
+
+
+def test_truncating_open_reaches_a_new_mount_on_a_frozen_file(shared_directories, tmp_path):
+    local, remote = shared_directories
+    os.setxattr(local, "quorumfs.write_once", b"1")
+    # A poll of the mount tables could precede the open of one frame.
+    for name in ("first", "second", "third"):
+        (local / name).write_text("frame")
+        wait_until(lambda: os.getxattr(local / name, "quorumfs.frozen") == b"1")
+        (tmp_path / name).touch()
+        script = f"mount --bind {tmp_path / name} {local / name}; printf new >{local / name}"
+        with run_container(local.parent, script):
+            assert ((remote / name).read_text(), (tmp_path / name).read_text()) == ("frame", "new")
