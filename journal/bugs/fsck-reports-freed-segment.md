@@ -13,3 +13,6 @@ Found by a model reviewing [retention scopes](../decisions/retention-scopes.md#a
 **Cost.** None.
 
 **Test.** `LostScopeTest`.
+
+`LossOfABackupWithoutItsScopeIsReported` shows the remaining case (`backup-without-scope`). It has the same set-up as the test of a freed segment, and the opposite expectation, so no rule on the cluster's state passes both.
+Nodes would have to record their deletions, or `fsck` would have to read the backup's file. Neither was built.

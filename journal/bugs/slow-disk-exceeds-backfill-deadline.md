@@ -60,3 +60,8 @@ Cost: on such a disk, requests wait and can give `overloaded`.
 Large bursts onto a disk with a latency of many seconds remain open. Longer steps only move the limit, and refusing writes by each node's measured rate was not attempted.
 
 **Test.** `SlowTargetTest.BackfillUsesADiskThatServesOneOperationAtATime`.
+
+## Longer steps for `backfill-onto-slow-disk`
+
+With a step and an urgent piece of 16 MiB instead of 8, a full fragment at a disk delay of 30 s took 384 s instead of 768 s, extrapolated from one simulated step. The limit is 360 s.
+The time is inversely proportional to the step, so every step has a delay or a burst that exceeds the deadline. A longer step also needs more memory per disk, and times out sooner on a slow link. The change was removed.

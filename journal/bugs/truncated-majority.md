@@ -17,3 +17,10 @@ Found by a model testing the operator's procedures.
 **Cost.** With one complete replica, about eight needless copies.
 
 **Tests.** `test_named_source_replaces_a_truncated_majority`. `test_drains_replace_a_truncated_majority` is expected to fail.
+
+## A failed attempt: a drain that verifies first
+
+`admin drain` ran the comparison of `verify-replicas`, and started only if all replicas were equal.
+With a network delay of 1.2 s on the drained node, it failed after 1.3 s, because that node "was not compared". The unchanged command started in 0.2 s.
+A drain is the remedy for a slow node, so it cannot be refused then. Skipping such a member would leave its replica unprotected, and balancing onto new nodes moves replicas without any command.
+A comparison in each move would pause the group and scan nine replicas. The change was removed.
