@@ -84,6 +84,15 @@ TEST_F(DelayedMutationTest, InterruptibleTruncationOutlastsAnOutage) {
   EXPECT_EQ(read_text(*second), "");
 }
 
+TEST_F(LateTransactionTest, InterruptibleRenameBetweenPartitionsSucceedsOnSlowDisks) {
+  const InodeId directory_id = create_directory_in(kFailingPartitionId);
+  const auto interrupter =
+      first->get_metadata_session().make_changes_interruptible(kRootInodeId, 1500ms);
+  for (int index = 0; index < kVoterNodeCount; ++index)
+    cluster.get_host(index).get_disk().set_injected_delay(700ms);
+  EXPECT_TRUE(is_ok(run(*first, first->rename_entry(kRootInodeId, "file", directory_id, "file"))));
+}
+
 TEST_F(DelayedMutationTest, WriteSucceedsAfterALongPauseHasDelayedAResponse) {
   get_value(append_text(*first, "a"));
   std::optional<Result<FileAttributes>> result;
