@@ -10,7 +10,4 @@ Found by models testing the connectors, the gateways and the documented exceptio
 
 Such files stay unfrozen, and are read like ordinary ones. Each close of a write-once writer reads one file in `/proc`.
 
-## Still open
-
-`write-once -r on` freezes a file that was opened for writing before it had the attribute. The cluster has no record of such a descriptor, and a registration of every writer would cost each ordinary open a commit.
-Skipping recently changed files would only narrow the window. Neither was built. The test is `test_recursive_command_skips_a_file_that_was_opened_before`.
+A fourth case was a [writer that precedes the attribute](freeze-under-earlier-writer.md).

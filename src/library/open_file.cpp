@@ -1,11 +1,14 @@
 #include "library/open_file.h"
 
+#include "protocol/writer_timing.h"
+
 namespace quorumfs::api::detail {
 
 Task<Result<FileAttributes>> OpenFile::open_created_file(Client& client,
                                                          Task<Result<FileAttributes>> creation) {
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await creation);
   claim_file(client, attributes);
+  claim_as_writer(client);
   is_writer_ = is_write_once_;
   co_return attributes;
 }
@@ -22,12 +25,19 @@ void OpenFile::claim_file(Client& client, const FileAttributes& attributes) {
   is_write_once_ = attributes.needs_writer_registration();
 }
 
+void OpenFile::claim_as_writer(Client& client) {
+  if (!is_write_once_ && !writer_claim_)
+    writer_claim_ = client.claim_file({claim_->inode_id, kWriterClaimGeneration});
+}
+
 void OpenFile::register_writer() {
-  if (!is_write_once_) return;
-  session_->run_operation([this](Client& client) {
+  if (snapshot_inode_) return;
+  session_->run_operation([this](Client& client) -> Task<Result<bool>> {
+    claim_as_writer(client);
+    if (!is_write_once_) co_return false;
     WriterRegistry& writers = client.get_writer_registry();
     if (!is_writer_.exchange(true)) writers.add_writer(*claim_);
-    return writers.ensure_registration(*claim_);
+    co_return co_await writers.ensure_registration(*claim_);
   });
 }
 

@@ -29,6 +29,7 @@ class OpenFile {
   auto run_change(Change change) {
     if (snapshot_inode_) throw_error({ErrorCode::kNotPermitted, "a snapshot is read-only"});
     return session_->run_operation([&](Client& client) {
+      claim_as_writer(client);
       return is_write_once_ ? run_as_writer(client, change(client)) : change(client);
     });
   }
@@ -39,6 +40,7 @@ class OpenFile {
 
  private:
   void claim_file(Client& client, const FileAttributes& attributes);
+  void claim_as_writer(Client& client);
 
   template <typename T>
   Task<Result<T>> run_as_writer(Client& client, Task<Result<T>> change) {
@@ -55,6 +57,8 @@ class OpenFile {
   const std::shared_ptr<Session> session_;
   std::optional<SnapshotInode> snapshot_inode_;
   FileClaim claim_;
+  // See kWriterClaimGeneration.
+  FileClaim writer_claim_;
   bool is_write_once_ = false;
   std::atomic<bool> is_writer_ = false;
 };

@@ -1,8 +1,11 @@
 #include "cli/files/file_command.h"
 #include "cli/files/tree_operation.h"
 #include "client/immutable/writer_registry.h"
+#include "client/overload_retry.h"
 #include "client/path_resolution.h"
 #include "client/tree/visited_entry.h"
+#include "io/runtime/concurrent_loop.h"
+#include "protocol/claim_timing.h"
 
 namespace quorumfs {
 namespace {
@@ -21,8 +24,25 @@ class InheritedFlagCommand final : public FileCommand {
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
-    co_return operation.finish(co_await process_all_paths(
-        paths_, [&](const std::string& path) { return change_path(client, operation, path); }));
+    const Result<void> changed = co_await process_all_paths(
+        paths_, [&](const std::string& path) { return change_path(client, operation, path); });
+    const Result<void> frozen = co_await freeze_files(client);
+    co_return operation.finish(changed ? frozen : changed);
+  }
+
+  Task<Result<void>> freeze_files(Client& client) {
+    if (unfrozen_files_.empty()) co_return {};
+    // A writer that has opened its file before the attribute was set is known only by its claim.
+    co_await client.get_runtime().sleep_for(kUnclaimedFileRetention);
+    const auto freeze_file = [&](size_t index) -> Task<Result<void>> {
+      const Result<FileAttributes> result = co_await retry_while_overloaded(
+          client.get_runtime(),
+          [&] { return client.get_writer_registry().freeze_idle_file(unfrozen_files_[index]); });
+      if (!result && !has_error(result, ErrorCode::kFileGone)) co_return Failure(result.error());
+      co_return {};
+    };
+    co_return co_await run_until_error(unfrozen_files_.size(), options_.file_concurrency,
+                                       freeze_file);
   }
 
   Task<Result<void>> change_path(Client& client, TreeOperation& operation, std::string path) {
@@ -44,11 +64,11 @@ class InheritedFlagCommand final : public FileCommand {
     if (!S_ISDIR(mode) && !S_ISREG(mode)) co_return Result<void>{};
     AttributeChanges changes;
     changes.*kFlag = state_ == "on";
-    Result<FileAttributes> result =
+    const Result<FileAttributes> result =
         co_await client.set_attributes({visited.entry.inode_id, 0}, changes);
     if (changes.is_write_once == true && options_.is_recursive && result &&
         result->needs_writer_registration()) {
-      result = co_await client.get_writer_registry().freeze_idle_file(result->handle);
+      unfrozen_files_.push_back(result->handle);
     }
     // A tree can contain published ones.
     if (has_error(result, ErrorCode::kNotPermitted) && visited.parent != nullptr)
@@ -65,6 +85,7 @@ class InheritedFlagCommand final : public FileCommand {
   std::string state_;
   std::vector<std::string> paths_;
   TreeOptions options_;
+  std::vector<FileHandle> unfrozen_files_;
 };
 
 const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_buffered>> kBuffering{

@@ -12,6 +12,7 @@
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/direct_read.h"
 #include "fuse/writes/write_acknowledgement.h"
+#include "protocol/writer_timing.h"
 
 namespace quorumfs {
 namespace {
@@ -100,6 +101,8 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
   if (keeps_deleted_file || attributes.link_count == 0) {
     file.claim = context.client.claim_file(node.handle);
   }
+  if (is_writable(flags) && !file.is_registered_writer)
+    file.writer_claim = context.client.claim_file({node.handle.inode_id, kWriterClaimGeneration});
   if (is_writable(flags) && has_space && may_buffer_writes(context, file) &&
       (flags & (O_DSYNC | O_DIRECT)) == 0) {
     file.write_buffer = acquire_write_buffer(context, node, file.origin);

@@ -57,6 +57,7 @@ void restore_references(MountContext& context, const FileReferences& references,
   file.node = context.nodes.get_node(references.node_id);
   file.node->writes.sequencer->finish_decoded_groups();
   if (file.claim) file.claim = context.client.claim_file(*file.claim);
+  if (file.writer_claim) file.writer_claim = context.client.claim_file(*file.writer_claim);
   if (references.watch) file.watch = context.open_file_updater.restore_watch(*references.watch);
   if (!references.has_write_buffer) return;
   // The takeover can have removed the option `writeback`. A failed buffer accepts no write.

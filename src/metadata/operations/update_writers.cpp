@@ -54,6 +54,12 @@ void freeze_if_idle(const Mutation& mutation, InodeUpdate& file) {
   file.change_attributes(attributes.ctime_ns()).set_is_frozen(true);
 }
 
+bool has_writer_claim(const InodeUpdate& file) {
+  const PartitionTables& tables = file.get_tables();
+  return tables.has_feature(kCorrectionsFeature) &&
+         tables.retained_files.has_claim({file.get_inode_id(), kWriterClaimGeneration});
+}
+
 MutationTargets list_writer_targets(const proto::MutationRequest& request) {
   return {.changed_file = find_mutated_handle(request), .required_feature = &kWriteOnceFeature};
 }
@@ -98,7 +104,7 @@ Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, In
       if (unregister_writer(file, client_id)) freeze_if_idle(mutation, file);
       break;
     default:
-      freeze_if_idle(mutation, file);
+      if (!has_writer_claim(file)) freeze_if_idle(mutation, file);
   }
   return make_attributes_response(file);
 }

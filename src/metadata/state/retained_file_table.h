@@ -37,6 +37,7 @@ class RetainedFileTable {
   // Count the claims on `handle`, which need not have ended yet.
   void add_claim(FileHandle handle);
   void remove_claim(FileHandle handle);
+  bool has_claim(FileHandle handle) const { return claim_counts_.contains(handle); }
 
  private:
   struct File {

@@ -17,7 +17,6 @@ import pytest
 
 from administration import check_snapshots_and_mirrors
 from history_checker import system_calls
-from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import wait_until
 from mount_support import (
@@ -238,13 +237,24 @@ def test_file_of_a_killed_writer_does_not_freeze(directories, is_killed):
     wait_until(lambda: is_frozen(path) != is_killed)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue freeze-under-earlier-writer")
 def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, shared_directories):
-    path = shared_directories[0] / "log"
-    with open_descriptor(path, os.O_WRONLY | os.O_CREAT) as descriptor:
-        os.write(descriptor, b"record")
-        shared_cluster.run_command("write-once", "-r", "on", f"/{path.parent.name}")
-        check_known_issue(not is_frozen(path), "the open file is frozen")
+    directory, path = shared_directories[0], f"/{shared_directories[0].name}"
+    file_system = quorumfs.FileSystem(shared_cluster.config_path)
+    for name in ("appended", "updated", "library_updated", "read"):
+        (directory / name).write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+        stack.enter_context((directory / "read").open("rb"))
+        writers = [stack.enter_context(file) for file in [
+            (directory / "created").open("wb"), (directory / "appended").open("ab"),
+            (directory / "updated").open("r+b"), file_system.open(f"{path}/library_created", "wb"),
+            file_system.open(f"{path}/library_updated", "r+b")]]
+        for writer in (writers[0], writers[3]):
+            writer.write(b"old")
+            writer.flush()
+        shared_cluster.run_command("write-once", "-r", "on", path)
+        assert [file.name for file in directory.iterdir() if is_frozen(file)] == ["read"]
+        for writer in writers:
+            writer.write(b"new")
 
 
 def test_pages_from_before_the_freeze_are_not_served(directories):

@@ -1,0 +1,22 @@
+# `write-once -r on` froze a file under its writer
+
+**Found by** a model testing the documented exceptions.
+
+**How it showed.** A program had opened an ordinary file for writing. After the command, its writes gave `EPERM`.
+
+**Cause.** Only the writers of write-once files register, so the cluster had no record of that descriptor.
+
+**Fix.** Any other writer claims generation 0 of its inode, which retains no file. Claims are reported in the background, and only for files that stay open for over 1 s.
+The command sets the attribute everywhere, waits as long as a deleted file waits for a first claim, and then freezes. From version 3, that skips a file with such a claim.
+
+| Rejected | Reason |
+|---|---|
+| Registering every writer | Each ordinary open would cost a commit |
+| Skipping recently changed files | It would only narrow the window |
+| Skipping every claimed file | A write-only descriptor had no claim, and a reader would prevent the freeze |
+
+**Cost.** The command takes 8 s longer, and 16 bytes of memory per file. A mount's write-only descriptors now cause claims and a session, as its readers and all library handles did. A library writer has two claims in one request.
+
+**What remains.** A client of 0.6.0 makes no such claim. That of a client that is cut off arrives late or expires, as a reader's does.
+
+**Test.** `test_recursive_command_skips_a_file_that_was_opened_before`.
