@@ -155,6 +155,7 @@ void LockRecorder::start_recording(dev_t device_number) {
 
 std::vector<int> LockRecorder::list_descriptors() const {
   std::vector<int> numbers;
+  numbers.reserve(directories_.size());
   for (const auto& [session_id, directory] : directories_)
     numbers.push_back(directory.descriptor.get_number());
   return numbers;

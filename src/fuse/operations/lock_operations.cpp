@@ -5,6 +5,7 @@
 
 #include "client/lock_manager.h"
 #include "fuse/caller/caller_locks.h"
+#include "fuse/caller/lock_calls.h"
 #include "fuse/caller/process_ancestry.h"
 #include "fuse/caller/thread_files.h"
 #include "fuse/mount_context.h"
@@ -54,15 +55,40 @@ Result<void> check_lock_range(const MountNode& node, const FileLock& lock) {
                     lock.begin, lock.end);
 }
 
+// Without a watch, that size can be old, so a range relative to it is moved to the file's end.
+// Errors: those of check_lock_range() and of a query; kInvalidArgument if it then is out of bounds.
+Task<Result<FileLock>> resolve_lock_range(KernelRequest& request, uint64_t open_handle,
+                                          FileLock lock) {
+  MountContext& context = request.get_context();
+  const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
+  QFS_CO_RETURN_IF_ERROR(check_lock_range(*node, lock));
+  if (lock.is_flock || context.open_files.at(open_handle).watch || node->mapping.has_final_pages)
+    co_return lock;
+  const std::optional<int64_t> offset =
+      co_await read_lock_offset_from_end(context.caller_inspector, request.get_caller().pid);
+  if (!offset) co_return lock;
+  co_await wait_for_buffered_writes(*node);
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                          co_await context.client.get_attributes(node->handle));
+  const uint64_t begin = attributes.size + *offset;
+  if (begin > INT64_MAX) {
+    co_return make_error(ErrorCode::kInvalidArgument, "offset={} from size={} is out of bounds",
+                         *offset, attributes.size);
+  }
+  if (lock.end != UINT64_MAX) lock.end = begin + (lock.end - lock.begin);
+  lock.begin = begin;
+  co_return lock;
+}
+
 KernelRequest::Handler handle_getlk(KernelRequest& request, fuse_ino_t node_id, fuse_file_info file,
                                     struct flock lock) {
   MountContext& context = request.get_context();
-  QFS_CO_RETURN_IF_ERROR(
-      check_lock_range(*context.nodes.get_node(node_id), to_file_lock(lock, file.lock_owner)));
   QFS_CO_ASSIGN_OR_RETURN(
-      const std::optional<FileLock> conflict,
-      co_await context.client.get_lock_manager().find_conflict(
-          context.nodes.get_inode_id(node_id), to_file_lock(lock, file.lock_owner)));
+      const FileLock tested_lock,
+      co_await resolve_lock_range(request, file.fh, to_file_lock(lock, file.lock_owner)));
+  QFS_CO_ASSIGN_OR_RETURN(const std::optional<FileLock> conflict,
+                          co_await context.client.get_lock_manager().find_conflict(
+                              context.nodes.get_inode_id(node_id), tested_lock));
   if (conflict) {
     lock = to_flock(*conflict);
   } else {
@@ -146,7 +172,7 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   LockManager& locks = context.client.get_lock_manager();
   const std::shared_ptr<MountNode> node = context.open_files.at(open_handle).node;
   const InodeId inode_id = node->handle.inode_id;
-  QFS_CO_RETURN_IF_ERROR(check_lock_range(*node, lock));
+  QFS_CO_ASSIGN_OR_RETURN(lock, co_await resolve_lock_range(request, open_handle, lock));
   const bool is_mapped = node->mapping.may_have_cached_pages;
   if (is_mapped && context.is_stopping) co_return reply_mount_stopped(request);
   if (is_mapped) ++context.mapped_lock_call_count;

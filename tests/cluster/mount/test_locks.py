@@ -160,3 +160,18 @@ def test_sigterm_to_the_mount_gives_a_waiter_enotconn(shared_cluster, paths):
             path.stat()
         process.join(60)
     assert process.exitcode == errno.ENOTCONN
+
+
+@pytest.mark.parametrize("size", [0, 200])
+def test_lock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths, size):
+    paths[0].write_bytes(bytes(100))
+    with open_descriptor(paths[0], os.O_WRONLY) as first, \
+            open_descriptor(paths[1], os.O_WRONLY) as second:
+        os.ftruncate(second, size)
+        fcntl.lockf(first, fcntl.LOCK_EX, -10, 30, os.SEEK_END)
+        query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        conflict = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))
+        assert conflict[2:4] == (size + 20, 10)
+        os.ftruncate(second, size + 20)
+        fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
