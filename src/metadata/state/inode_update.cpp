@@ -59,6 +59,11 @@ void InodeUpdate::preserve_extended_attributes() {
 proto::InodeAttributes& InodeUpdate::change_attributes(int64_t time_ns) {
   preserve_inode();
   proto::InodeAttributes& attributes = *record_->mutable_attributes();
+  // Mounts order the results of overlapping requests by the version, and then by the ctime.
+  if (time_ns < attributes.ctime_ns() && !S_ISDIR(attributes.mode()) &&
+      tables_.has_feature(kCorrectionsFeature)) {
+    attributes.set_version(attributes.version() + 1);
+  }
   attributes.set_ctime_ns(time_ns);
   return attributes;
 }
