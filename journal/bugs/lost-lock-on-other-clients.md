@@ -31,3 +31,4 @@ That renewal keeps all locks of a paused mount in that partition, for as long as
 
 **Still open.** A model testing that fix found that a shell stays fenced if `flock(1)` takes its new lock while the old descriptor is open, because the locking process has exited. It errs on the safe side, and no fix was tried.
 The test is `test_new_lock_of_a_shell_ends_its_fence`.
+A lock's record could also name the file's opener. That was not built: an opener can have passed the descriptor on and closed it, so the rule would need another inspection, and a mistake would end a valid fence.

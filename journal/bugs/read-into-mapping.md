@@ -83,3 +83,9 @@ The test passed in 3 of 3 runs, and failed with the same program without that st
 
 It was not finished, for lack of time. A fix has to replace the delay: a page write must wait until each earlier asynchronous read has been copied, although the thread that writes that reply is still blocked.
 It must not wait for a read that waits for an [early reply's](sendfile-of-dirty-pages.md) commit. A source on another file system stays unfixable, because the mount cannot know of that read.
+
+### After an expired lease
+
+A model testing the [watch leases](stale-size-without-a-lease.md) found another trigger: the expiry drops pinned pages too. AIO reads into a mapping lost 21 blocks in 8 network faults of 0.6 s, and none of 969 without a fault.
+
+The prototype was not built again, because its waits between page writes and reads can deadlock. One option is not tried: without `FUSE_ASYNC_DIO` the thread is still in `io_submit`, so the mount could copy to the buffer of its control block. That would not cover the workers of io_uring.

@@ -29,7 +29,7 @@ A killed mount process can have that reference too, and then waits before its wa
 0.6.0 let `syncfs` report a failed page write, until [that error was kept from the kernel](failed-page-write.md). `mapping_set_error` is the only source of the superblock's error, and it also sets `AS_EIO`, which fails the file's next reader.
 So after any loss of stores or buffered writes, the mount fails a page write of a hidden file. That works on every kernel, and without root. A child process has the mapping, because `fuse_vma_close` waits for the reply under the lock of the address space.
 
-Where the request arrives, every call fails while a file with dropped writes is open, which a model testing the fix found with a deleted scratch file. The request names no descriptor, and a `sync` would consume a single report, so that stays.
+Where the request arrives, every call first [failed while a file with dropped writes was open](repeated-syncfs-error.md).
 
 `sync_file_range` reads the file's own error, which cannot be set without `AS_EIO`. It sends no request, so it still reports nothing. Its manual promises no durability.
 

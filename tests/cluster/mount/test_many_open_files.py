@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import open_descriptor, pause_mount
 from test_cut_off_mounts import SETTINGS, read_kernel_size
@@ -52,3 +53,15 @@ def test_changes_are_visible_while_many_sizes_are_restored(start_cluster):
             write_until_acknowledged(writer, b"x" * (size := os.fstat(writer).st_size + 1))
             assert read_kernel_size(reader) >= size
             assert os.lseek(reader, 0, os.SEEK_END) == size
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="each size needs one notification")
+def test_last_of_many_sizes_is_inflated_before_an_acknowledgement(start_cluster):
+    cluster = start_cluster(node_count=NODE_COUNT, mount_count=2, arguments=["--partitions", 1])
+    local, remote = cluster.mounts
+    with open_descriptor(remote / "log", os.O_WRONLY | os.O_CREAT) as writer, \
+            open_empty_files(local), open_descriptor(local / "log", os.O_RDONLY) as reader, \
+            pause_mount(cluster.get_pid(0, "client")):
+        write_until_acknowledged(writer, b"x")
+        size = read_kernel_size(reader)
+    check_known_issue(size > 0, "the kernel has the old size")

@@ -66,3 +66,20 @@ def test_write_is_refused_in_time_behind_the_fault_of_a_dropped_page(start_clust
             cluster.resume_nodes(range(NODE_COUNT))
         join_processes(process)
     check_known_issue(is_in_time, "the write waited for the end of the outage")
+
+
+def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
+    cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
+    (path := cluster.mounts[0] / "source").write_bytes(b"old")
+    with open_descriptor(path.with_name("log"), os.O_WRONLY | os.O_CREAT) as writer, \
+            open_descriptor(path, os.O_RDONLY) as reader, \
+            mmap.mmap(reader, 0, mmap.MAP_PRIVATE) as mapping, ThreadPoolExecutor(1) as executor:
+        assert mapping[:] == b"old"
+        cluster.pause_nodes(range(NODE_COUNT))
+        try:
+            wait_until(lambda: read_kernel_size(reader) > 3)
+            error = executor.submit(os.write, writer, mapping).exception(MAX_WRITE_SECONDS)
+        finally:
+            cluster.resume_nodes(range(NODE_COUNT))
+        assert error.errno == errno.EFAULT
+        assert (os.fstat(writer).st_size, mapping[:]) == (0, b"old")
