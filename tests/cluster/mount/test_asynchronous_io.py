@@ -86,6 +86,7 @@ def test_failed_write_after_a_capability_removal_truncates_nothing(paths):
     assert paths[1].read_bytes() == b"second"
 
 
+@in_both_modes
 def test_ftruncate_succeeds_beside_an_overwrite_of_its_thread(paths):
     paths[1].write_bytes(b"old")
     requests = [(ctypes.create_string_buffer(b"new", 3), 0, 0)]
@@ -98,6 +99,7 @@ def test_ftruncate_succeeds_beside_an_overwrite_of_its_thread(paths):
 
 @requires_io_uring
 @pytest.mark.parametrize("length", [10, (2 << 20) + 100])
+@in_both_modes
 def test_io_uring_rwf_append_follows_the_appends_of_another_mount(paths, length):
     data = os.urandom(length)
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
@@ -154,6 +156,7 @@ def append_beside_stat_calls(paths, flags, duration_seconds):
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="refused-aio-overwrite")
 @pytest.mark.parametrize("flags", [0, os.RWF_APPEND], ids=["O_APPEND", "RWF_APPEND"])
+@in_both_modes
 def test_aio_appends_beside_stat_calls_overwrite_nothing(paths, flags):
     check_known_issue(append_beside_stat_calls(paths, flags, 15) == 0, "an append was refused")
 
@@ -182,6 +185,7 @@ def test_aio_overwrite_at_an_earlier_size_of_a_growing_file_succeeds(paths):
         check_known_issue(refusal_count.value == 0, "a write without flags was refused")
 
 
+@in_both_modes
 def test_aio_overwrite_at_the_size_before_a_truncation_succeeds(shared_cluster, paths):
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
         os.ftruncate(descriptor, 4)
@@ -210,6 +214,7 @@ def test_append_follows_an_aio_overwrite_that_a_truncation_has_overtaken(start_c
 
 
 @requires_noappend
+@in_both_modes
 def test_aio_rwf_noappend_at_an_earlier_size_writes_at_its_offset(shared_cluster, paths):
     def try_overwrite(descriptor):
         pause_mount_briefly(shared_cluster)
@@ -225,6 +230,7 @@ def test_aio_rwf_noappend_at_an_earlier_size_writes_at_its_offset(shared_cluster
 
 
 @requires_noappend
+@in_both_modes
 def test_aio_rwf_noappend_of_a_running_thread_writes_at_its_offset(paths):
     paths[1].write_bytes(b"0123")
     requests = [(ctypes.create_string_buffer(b"HH", 2), 1, system_calls.RWF_NOAPPEND)]
@@ -333,6 +339,7 @@ def test_entry_with_an_explicit_offset_does_not_hide_its_predecessor(shared_clus
 
 
 @requires_io_uring
+@in_both_modes
 def test_explicit_offset_is_repeated_beside_a_finished_entry(paths):
     def alternate_rings():
         buffer = ctypes.create_string_buffer(b"ab", 2)
@@ -524,6 +531,7 @@ def test_io_uring_at_the_file_offset_is_refused_after_its_submission(shared_clus
 
 @pytest.mark.parametrize("append", [system_calls.write_with_vector, system_calls.write_with_aio])
 @pytest.mark.parametrize("offset", [0, 2])
+@in_both_modes
 def test_overwrite_in_progress_is_not_taken_for_an_append_of_the_same_bytes(
     shared_cluster, paths, append, offset
 ):
@@ -537,6 +545,7 @@ def test_overwrite_in_progress_is_not_taken_for_an_append_of_the_same_bytes(
 
 
 @requires_io_uring
+@in_both_modes
 def test_finished_io_uring_entry_does_not_misdirect_a_write_of_the_same_buffer(paths):
     buffer = ctypes.create_string_buffer(b"1111", 4)
 

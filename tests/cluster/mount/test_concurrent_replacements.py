@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
 from library_support import quorumfs
 from mount_support import make_isolation_script, open_descriptor
 from mount_variants import repeat_in_background
@@ -130,16 +131,17 @@ def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
         path.mkdir()
         path.rmdir()
 
-    with open_descriptor(local / "old/job", os.O_PATH) as job, \
-            repeat_in_background(change_old_parent, 4):
-        time.sleep(0.3)
-        (remote / "old/job").rename(remote / "new/job")
-        parent_name = os.readlink("../state", dir_fd=job)
+    with open_descriptor(local / "old/job", os.O_PATH) as job:
+        with repeat_in_background(change_old_parent, 4):
+            time.sleep(0.3)
+            (remote / "old/job").rename(remote / "new/job")
+            parent_name = os.readlink("../state", dir_fd=job)
+        wait_until(lambda: os.readlink("../state", dir_fd=job) == "new")
     check_known_issue(parent_name == "new", f"parent_name={parent_name}")
 
 
 @requires_root
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue bind-mount-without-process")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue bind-mount-without-process")
 def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
     local, remote = shared_directories
     (local / "file").write_text("old")
