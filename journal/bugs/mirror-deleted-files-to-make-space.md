@@ -14,3 +14,15 @@
 **Cost.** A replaced file that fits only once needs the operator. So does a full target whose source files were truncated instead of deleted. A directory is not kept if a file replaces it.
 
 **Tests.** `test_full_target_keeps_moved_and_replaced_files`, `test_file_stays_if_its_replacement_does_not_fit`, `test_target_keeps_its_files_while_the_source_cannot_read_their_successors`.
+
+## Two later finds
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A regression: a full target kept a half-updated file that the source had deleted, and stayed full | The removal required the size and mtime of a snapshot | It needs those only if a recorded snapshot has another inode at that path (`test_full_target_loses_a_half_updated_file_that_the_source_has_deleted`) |
+| A target volume lost its last complete snapshot | A removal in the last phase cleared the snapshot's name, to end the trust in the target | The name stays, because the next diff lists what was removed. The tester's trigger was already gone, so this has no test |
+
+## Two tests that failed once
+
+`test_killed_runs_to_another_cluster_are_finished` passed 5 runs on one processor beside five busy loops. Its steps passed 49 more runs with kills in random phases, some with pauses of nodes or beside 14 busy loops. No cause was found.
+The steps of `test_volume_over_its_quota_recovers_once_the_source_has_shrunk` passed 47 runs, half with a random delay between the new quota and the run.

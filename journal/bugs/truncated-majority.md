@@ -24,3 +24,8 @@ Found by a model testing the operator's procedures.
 With a network delay of 1.2 s on the drained node, it failed after 1.3 s, because that node "was not compared". The unchanged command started in 0.2 s.
 A drain is the remedy for a slow node, so it cannot be refused then. Skipping such a member would leave its replica unprotected, and balancing onto new nodes moves replicas without any command.
 A comparison in each move would pause the group and scan nine replicas. The change was removed.
+
+## `--source` replaced the named replica
+
+A model testing the fix deleted files after the truncation. The truncated majority missed those deletions, so it had the most records, and the command ignored `--source` and erased every complete replica.
+It now refuses if the named replica differs from the one that it would keep (`test_named_source_is_never_replaced`). Without `--source`, that majority still wins.

@@ -110,9 +110,8 @@ class GroupVerification {
     auto reference = std::ranges::max_element(snapshots_, {}, count_equal_snapshots);
     bool is_decided = has_most_records(*reference) &&
                       2 * count_equal_snapshots(*reference) > std::ssize(snapshots_);
-    if (const auto source =
-            std::ranges::find(snapshots_, source_id_, &ReplicaSnapshot::get_node_id);
-        !is_decided && source != snapshots_.end() && has_most_records(*source)) {
+    const auto source = std::ranges::find(snapshots_, source_id_, &ReplicaSnapshot::get_node_id);
+    if (source != snapshots_.end() && !is_decided && has_most_records(*source)) {
       reference = source;
       is_decided = true;
     }
@@ -126,6 +125,11 @@ class GroupVerification {
           "{}: {} differs: {} records with digest {:016x}, expected {} with {:016x}", group_name_,
           get_node_name(cluster_.view, snapshot.get_node_id()), actual.record_count(),
           actual.checksum_sum(), expected.record_count(), expected.checksum_sum());
+    }
+    if (is_decided && std::ranges::count(differing_ids, source_id_) > 0) {
+      return make_error(ErrorCode::kCorruption,
+                        "the replica of --source differs from a majority that has no fewer "
+                        "records, so none is replaced");
     }
     if (is_decided) return differing_ids;
     return make_error(ErrorCode::kCorruption,

@@ -160,7 +160,8 @@ class Mirror {
     // The target no longer equals the snapshot with which it was compared.
     if (removal_count > 0 && (phase == State::DELETING_OLD_SNAPSHOT || phase == State::IDLE)) {
       record_failure(result.error());
-      state_.set_complete_snapshot_name(phase == State::IDLE ? "" : complete_name_);
+      // Before IDLE, the target has not taken its snapshot.
+      if (phase != State::IDLE) state_.set_complete_snapshot_name(complete_name_);
     }
     Runtime& runtime = client_.get_runtime();
     for (const Deadline deadline = runtime.get_time() + kSpaceTimeout;;
@@ -188,16 +189,19 @@ class Mirror {
     std::set<std::string> old_names = recorded_names_;
     old_names.insert({state_.old_snapshot_name(), state_.new_snapshot_name()});
     old_names.erase("");
-    uint64_t removal_count = 0;
+    std::vector<SnapshotId> old_ids;
     for (const std::string& old_name : old_names) {
       const Result<SnapshotId> old_id = co_await find_recorded_snapshot(old_name);
-      if (!old_id) continue;
+      if (old_id) old_ids.push_back(*old_id);
+    }
+    uint64_t removal_count = 0;
+    for (const SnapshotId old_id : old_ids) {
       Result<SnapshotDiff> diff =
-          co_await compare_snapshots(client_, {options_.volume_id, *old_id, new_id});
+          co_await compare_snapshots(client_, {options_.volume_id, old_id, new_id});
       if (!diff) continue;
       MirrorPass pass{client_, target_, walk_, std::move(*diff)};
       TargetUpdate update(pass, /*is_resumed=*/false);
-      QFS_CO_ASSIGN_OR_RETURN(const uint64_t count, co_await update.remove_deleted_files());
+      QFS_CO_ASSIGN_OR_RETURN(const uint64_t count, co_await update.remove_deleted_files(old_ids));
       removal_count += count;
     }
     co_return removal_count;

@@ -149,9 +149,10 @@ Task<Result<void>> TargetUpdate::add_new_links() {
   co_return {};
 }
 
-Task<Result<uint64_t>> TargetUpdate::remove_deleted_files() {
+Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId> recorded_ids) {
   const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
   SnapshotSource old_source(pass_.client, {diff_.snapshots.volume_id, diff_.snapshots.old_id});
+  const SnapshotReader reader(pass_.client);
   uint64_t removal_count = 0;
   const auto remove_file = [&](const Item& item) -> Task<Result<void>> {
     if (new_file_paths.contains(item.path)) co_return {};
@@ -159,8 +160,16 @@ Task<Result<uint64_t>> TargetUpdate::remove_deleted_files() {
     const DirectoryEntry entry{.inode_id = item.inode_id};
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                             co_await old_source.get_attributes(item.path, entry));
-    // The target can have the paths of another snapshot.
-    if (!status.resembles_source(attributes)) co_return {};
+    if (!status.attributes.is_regular_file()) co_return {};
+    // Otherwise it is half updated, a partial copy, or the inode of another snapshot.
+    if (!status.resembles_source(attributes)) {
+      for (const SnapshotId snapshot_id : recorded_ids) {
+        const Result<SnapshotInode> inode =
+            co_await reader.resolve_path({diff_.snapshots.volume_id, snapshot_id}, item.path);
+        if (inode ? inode->inode_id != item.inode_id : !has_error(inode, ErrorCode::kNotFound))
+          co_return {};
+      }
+    }
     QFS_CO_RETURN_IF_ERROR(
         co_await target_.make_directory_writable(get_target_directory_path(item.path)));
     QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(item.path));

@@ -21,8 +21,9 @@ class TargetUpdate {
   Task<Result<void>> add_new_links();
 
   // No phase: it only frees space, and needs none. Removes the files of the old snapshot that the
-  // new one has under no name and has not replaced. Returns the number of removals.
-  Task<Result<uint64_t>> remove_deleted_files();
+  // new one has under no name and has not replaced. The target can have the paths of any of
+  // `recorded_ids`. Returns the number of removals.
+  Task<Result<uint64_t>> remove_deleted_files(std::vector<SnapshotId> recorded_ids);
 
  private:
   struct Item {

@@ -4,7 +4,8 @@ import pytest
 
 from administration import check_snapshots_and_mirrors
 from known_issue import KnownIssue, check_known_issue
-from test_truncated_replicas import FILE_COUNT, erase_last_rows, wait_for_comparison
+from test_truncated_replicas import (
+    FILE_COUNT, erase_last_rows, start_with_truncated_replicas, wait_for_comparison)
 
 
 def get_partition(cluster):
@@ -48,6 +49,16 @@ def test_named_source_replaces_a_truncated_majority(start_cluster, tmp_path, tru
     assert wait_for_comparison(cluster).returncode == 0
     assert len(cluster.run_command("ls", "/tree").stdout.split()) == FILE_COUNT
     check_snapshots_and_mirrors(cluster)
+
+
+def test_named_source_is_never_replaced(start_cluster, tmp_path):
+    """A truncated majority can have more records, because it misses later deletions."""
+    cluster, names = start_with_truncated_replicas(start_cluster, tmp_path, 1, b"D")
+    wait_for_comparison(cluster)
+    result = cluster.run_command("admin", "verify-replicas", "--replace", "--source", names[0],
+                                 check=False)
+    assert result.returncode == 1 and "none is replaced" in result.stdout
+    assert f"{names[0]} differs" in wait_for_comparison(cluster).stdout
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new member copies a truncated leader")

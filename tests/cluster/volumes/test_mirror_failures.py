@@ -193,6 +193,18 @@ def test_full_target_keeps_moved_and_replaced_files(shared_cluster, source, tmp_
         check_mirror_run(shared_cluster, source.name, target, *arguments)
 
 
+def test_full_target_loses_a_half_updated_file_that_the_source_has_deleted(
+        shared_cluster, source, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
+        arguments = ["--to-directory", target]
+        (source / "log").write_text("start")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        # An update in place that fills the target leaves the same state.
+        fill_file_system(target / "log")
+        (source / "log").unlink()
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
 def test_file_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
     with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
         arguments = ["--to-directory", target]

@@ -6,6 +6,7 @@
 #include "protocol/file_extent.h"
 #include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
+#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -196,6 +197,27 @@ TEST_F(ExhaustedReserveTest, SegmentWithoutAnUnreferencedBlockIsCompactedInParts
   fill_cluster(20'000, /*free_percent=*/10);
   remove_file("0");
   expect_recovery();
+}
+
+TEST_F(ExhaustedReserveTest, GarbageOfPackedFilesIsFreedWithoutAnySpace) {
+  options_.node.maintenance.is_compaction_enabled = false;
+  start_cluster(kShardCount);
+  constexpr int kFileCount = 90;
+  for (int i = 0; i < kFileCount; ++i) {
+    append_to_file(std::to_string(i), 50'000);
+    append_to_file("scratch", 20'000);
+  }
+  remove_file("scratch");
+  get_value(run_reclamation());
+  close_segments();
+  limit_free_space(/*free_percent=*/0);
+  for (int i = 0; i < kFileCount; ++i) {
+    if (i % 3 != 0) remove_file(std::to_string(i));
+  }
+  std::ignore = run_reclamation();
+  EXPECT_TRUE(are_files_intact());
+  const uint64_t stored_percent = get_stored_bytes() * 100 / stored_bytes_;
+  check_known_issue(stored_percent < 50, "packed-garbage-without-reserve", stored_percent);
 }
 
 TEST_F(ExhaustedReserveTest, GarbageIsFreedWhileANodeIsDead) {
