@@ -23,8 +23,8 @@
 **Cost.** Restoring 60,000 sizes takes 38 s, and 27 s of processor time.
 
 **What remains.** All sizes must be inflated in the 75 to 150 ms before the leader's timeout. A model testing the leases cut off a mount with 19,000 files: 25 to 62% of its AIO reads were short, and 31 to 81% with the 16 slots.
-The watchdog's plain loop needs 6 us per file, so batching cannot meet that time either. No notification covers several inodes.
-Not built: a leader that waits longer for a mount with many watches. The deadline of a write would still bound that at some 50,000 files. `test_last_of_many_sizes_is_inflated_before_an_acknowledgement` is expected to fail.
+The watchdog's plain loop was in time for 16,000 files in 2 runs, and inflated 52,000 in 0.4 s, so batching would only about double the limit. No notification covers several inodes.
+Not built: a leader that waits longer for a mount with many watches. The deadline of a write would still bound that at some 50,000 files. `test_many_sizes_are_inflated_before_an_acknowledgement` is expected to fail.
 
 **Two faults by reading.** Both leave a file recorded as inflated while the kernel has the exact size, so the next outage does not inflate it.
 A refresh that began during the notification did not confirm the second record of `inflate_size`; 10 short outages with up to 15,000 files did not reproduce that, and it has no test.

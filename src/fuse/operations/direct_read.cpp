@@ -16,6 +16,7 @@ Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
   } else {
     reader.call = co_await inspector.read_system_call(thread_id);
   }
+  if (!reader.call.is_synchronous_read()) context.last_asynchronous_read_time = context.get_time();
   QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(inspector, reader.call, read));
   co_return reader;
 }

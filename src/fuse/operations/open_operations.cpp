@@ -63,9 +63,9 @@ OpenFile& add_open_file(const KernelRequest& request, const std::shared_ptr<Moun
                      .origin = origin,
                      .is_core_dump = is_core_dump(request, file.flags),
                      .mount_reference = std::move(mount_reference)};
-  if ((file.flags & O_ACCMODE) == O_RDWR) {
-    open_file.process_session_id = get_process_session_id(request.get_caller().pid);
-  }
+  open_file.opener_session_id = get_process_session_id(request.get_caller().pid);
+  if ((file.flags & O_ACCMODE) == O_RDWR)
+    open_file.process_session_id = open_file.opener_session_id;
   if (node->writer_count == 0) node->kernel_attributes.set_has_appender(false);
   if (is_writable(file.flags)) {
     open_file.is_writable = true;
@@ -508,6 +508,11 @@ bool is_open_certainly_permitted(const fuse_ctx& caller, const FileAttributes& f
   const uint32_t required_bits =
       (is_readable(flags) ? S_IROTH : 0) | (is_writable(flags) || (flags & O_TRUNC) ? S_IWOTH : 0);
   return (granted_bits & required_bits) == required_bits;
+}
+
+pid_t get_opener_session_id(const OpenFile& file) {
+  const uint32_t session_id = get_process_session_id(file.origin.thread_id);
+  return static_cast<pid_t>(session_id != 0 ? session_id : file.opener_session_id);
 }
 
 // A write that a frozen or published file refuses must fail at once.

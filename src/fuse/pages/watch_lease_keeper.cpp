@@ -17,6 +17,8 @@ constexpr uint64_t kMinLeaseIntervalCount = 3;
 constexpr uint64_t kGuardUpdatePeriod = 4;
 // The caller of lseek(2) may take this long to run after its reply.
 constexpr Duration kMaxSeekDuration = 5s;
+// It exceeds one attempt of a read.
+constexpr Duration kMaxAsynchronousReadDuration = 30s;
 // A restoration that takes longer continues without its slot.
 constexpr Duration kRestorationSlotTimeout = 200ms;
 
@@ -156,12 +158,22 @@ std::shared_ptr<MountNode> WatchLeaseKeeper::find_protected_node(FileHandle hand
   if (!node || node->open_count == 0 || node->mapping.has_final_pages) return nullptr;
   // Each failover would otherwise stop a program on all machines, and make them read it again.
   if (node->writer_count == 0 && node->mapping.accesses.has_program_pages()) return nullptr;
+  // The kernel would also drop the pages that such a read has pinned, and lose its data.
+  const std::optional<TimePoint> read_time = context_.last_asynchronous_read_time;
+  if (read_time && context_.get_time() < *read_time + kMaxAsynchronousReadDuration &&
+      context_.writable_mapping_node_ids.contains(node->node_id) &&
+      !node->mapping.accesses.get_cached_pages().empty()) {
+    return nullptr;
+  }
   return node;
 }
 
 void WatchLeaseKeeper::check_partition(PartitionId partition_id, PartitionState& partition) {
   const auto needs_heartbeat = [this](const auto& entry) {
-    return entry.second->is_expired || find_protected_node(entry.first);
+    if (entry.second->is_expired || find_protected_node(entry.first)) return true;
+    // The merges of its page writes depend on `renewal_time`.
+    const std::shared_ptr<MountNode> node = context_.nodes.find_node(entry.first);
+    return node && context_.writable_mapping_node_ids.contains(node->node_id);
   };
   if (!std::ranges::any_of(partition.leases, needs_heartbeat)) {
     partition.confirmed_interval = partition.registering_interval = interval_count_;

@@ -106,7 +106,7 @@ Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNo
     std::set<pid_t> session_ids;
     for (const auto& [open_handle, file] : context.open_files) {
       if (file.node == node && node->writer_count > 0)
-        session_ids.insert(get_process_session_id(file.origin.thread_id));
+        session_ids.insert(get_opener_session_id(file));
     }
     if (!session_ids.empty()) {
       const std::vector<BlockedWrite> writes =

@@ -84,7 +84,7 @@ std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
   if (inode_ids.empty()) return {};
   for (const auto& [open_handle, file] : context_.open_files) {
     if (inode_ids.contains(file.node->handle.inode_id))
-      session_ids.insert(get_process_session_id(file.origin.thread_id));
+      session_ids.insert(get_opener_session_id(file));
   }
   return session_ids;
 }

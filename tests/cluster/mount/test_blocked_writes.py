@@ -7,6 +7,7 @@ import mmap
 import os
 import resource
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -120,3 +121,14 @@ def test_changes_of_an_open_file_succeed_on_disks_that_are_slower_than_an_attemp
         os.fchmod(writer, 0o600)
         os.posix_fallocate(writer, 0, 100)
     assert path.stat().st_size == 100
+
+
+def test_write_is_refused_in_time_after_the_exit_of_the_opener(start_cluster):
+    cluster = start_cluster(node_count=14)
+    with contextlib.ExitStack() as stack:
+        with ThreadPoolExecutor(1) as executor:
+            opening = open_descriptor(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+            writer = executor.submit(stack.enter_context, opening).result()
+        cluster.pause_nodes(range(14))
+        stack.callback(cluster.resume_nodes, range(14))
+        assert measure_blocked_write(stack, writer, os.ftruncate, writer, 1) < MAX_WRITE_SECONDS

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import resource
 import shutil
 import socket
 import subprocess
@@ -28,6 +29,7 @@ NODE_COUNT = 14
 PORT_COUNT = 2 * NODE_COUNT
 # The leader's longer wait gives a loaded machine time for the mount's detection.
 SETTINGS = {"metadata.watch_timeout_ms": 1000}
+FILE_COUNT = 16_000
 KNOWN_ISSUE_STATUS = 77
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC = 0x1000, 0x4000
 
@@ -37,6 +39,28 @@ def read_kernel_size(descriptor):
     assert ctypes.CDLL(None).statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0,
                                    status) == 0
     return status[5]
+
+
+requires_many_descriptors = pytest.mark.skipif(
+    resource.getrlimit(resource.RLIMIT_NOFILE)[1] < FILE_COUNT + 1000,
+    reason="the hard RLIMIT_NOFILE is too low")
+
+
+@contextlib.contextmanager
+def open_empty_files(directory):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.ExitStack() as stack:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+
+        def open_files(path):
+            path.mkdir()
+            return [stack.enter_context(open_descriptor(path / str(index), os.O_CREAT))
+                    for index in range(FILE_COUNT // 16)]
+
+        with ThreadPoolExecutor(16) as executor:
+            groups = list(executor.map(open_files, (directory / str(i) for i in range(16))))
+        yield sum(groups, [])
 
 
 class CutOffMount:
@@ -175,6 +199,20 @@ def run_program(mount):
 def read_file_with_an_appender(mount):
     results = mount.read_after_missed_append(mount.open_file(mount.path, os.O_RDWR | os.O_APPEND))
     check_known_issue(results == (4, b"ata"), "the reads ended at the old size")
+
+
+def inflate_many_sizes(mount):
+    mount.open_file(mount.path, os.O_RDONLY)
+    with open_empty_files(mount.path.parent) as descriptors, mount.drop_packets():
+        write_until_acknowledged(mount.writer, b"data")
+        is_inflated = all(map(read_kernel_size, descriptors[::100]))
+    check_known_issue(is_inflated, "the leader has stopped waiting before the last inflation")
+
+
+@requires_many_descriptors
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="each size needs one notification")
+def test_many_sizes_are_inflated_before_an_acknowledgement():
+    run_in_namespace(inflate_many_sizes)
 
 
 @pytest.mark.parametrize("scenario", [

@@ -1,5 +1,6 @@
 """A mount without `hard` keeps a mapping usable through an outage that exceeds its timeouts."""
 
+import ctypes
 import errno
 import mmap
 import os
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import join_processes, open_descriptor, start_process
@@ -83,3 +85,28 @@ def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
             cluster.resume_nodes(range(NODE_COUNT))
         assert error.errno == errno.EFAULT
         assert (os.fstat(writer).st_size, mapping[:]) == (0, b"old")
+
+
+def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster):
+    def read_into_mapping():
+        buffer = (ctypes.c_char * 3).from_buffer(mapping)
+        return system_calls.run_aio(system_calls.IOCB_CMD_PREAD, source, [(buffer, 0, 0)])
+
+    cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
+    (source_path := cluster.mounts[0] / "source").write_bytes(b"new")
+    (path := cluster.mounts[0] / "target").write_bytes(b"old")
+    with map_file(path) as (_, mapping), open_descriptor(source_path, os.O_RDONLY) as source, \
+            ThreadPoolExecutor(1) as executor:
+        assert read_into_mapping() == [3]
+        mapping[:] = b"old"
+        mapping.flush()
+        cluster.pause_nodes(range(NODE_COUNT))
+        try:
+            read = executor.submit(read_into_mapping)
+            wait_until(lambda: read_kernel_size(source) > 3)
+            time.sleep(0.3)
+        finally:
+            cluster.resume_nodes(range(NODE_COUNT))
+        assert read.result(60) == [3]
+        mapping.flush()
+    assert path.read_bytes() == b"new"
