@@ -40,8 +40,11 @@ That is why the inspection of rings and the gathering of parts could not be dele
 ## Writes with `O_DIRECT` by a kernel thread
 
 A model testing the fix found that large writes with `O_DIRECT` were refused too: under `IORING_SETUP_SQPOLL`, with `IOSQE_ASYNC` or `IOSQE_IO_DRAIN`, and after a link. 0.6.0 had stored them.
-The polling thread was taken for a worker. It is the submitting thread, and is now recognized by its name. The others run after their entry is consumed, so reading ahead for them would be one of the two wrong versions above. They stay refused.
+The last three run after their entry is consumed, so reading ahead for them would be one of the two wrong versions above.
+
+**A wrong third version.** It recognized the polling thread by its name, and read ahead for it as for a submitting thread. A model testing it showed that this thread also runs linked entries that it has consumed.
+A linked write of 2 MiB then stored the second MiB of a later entry with the same first MiB, even of another file. The change was reverted, and all four stay refused.
 
 With `IORING_SETUP_SQPOLL` and offset -1, reads and writes of 4 KiB and 4 MiB gave no wrong result, with or without `O_DIRECT` and registered files. With `-o async_dio`, each of those that ran was refused.
 
-**Test.** `test_large_direct_write_of_a_kernel_thread_is_stored`. Its case with `IOSQE_ASYNC` is expected to fail.
+**Test.** `test_large_direct_write_of_a_kernel_thread_is_stored` is expected to fail.

@@ -328,11 +328,7 @@ Result<void> check_ring_read(const SystemCall& call, const TransferRequest& read
 // bytes.
 std::optional<Transfer> select_own_transfer(const SystemCall& call,
                                             std::vector<std::pair<Transfer, uint64_t>> candidates) {
-  // With IORING_SETUP_SQPOLL, a thread of the kernel submits the entries.
-  if (call.number == SystemCall::kRingWorker &&
-      !read_thread_file(call.thread_id, "comm").starts_with("iou-sqp-")) {
-    return {};
-  }
+  if (call.number == SystemCall::kRingWorker) return {};
   std::erase_if(candidates, [](const auto& entry) { return !entry.first.is_being_submitted; });
   if (candidates.empty() || candidates.front().second > kMaxWriteLength) return {};
   const Transfer first = candidates.front().first;

@@ -153,9 +153,8 @@ def test_aio_batch_of_appends_with_a_common_prefix_is_stored(shared_directories)
     check_known_issue(not is_refused, "the request does not say which of the writes it starts")
 
 
-@pytest.mark.parametrize("setup_flags, entry_flags", [(IORING_SETUP_SQPOLL, 0), pytest.param(
-    0, IOSQE_ASYNC,
-    marks=pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls"))])
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="refused-asynchronous-calls")
+@pytest.mark.parametrize("setup_flags, entry_flags", [(IORING_SETUP_SQPOLL, 0), (0, IOSQE_ASYNC)])
 def test_large_direct_write_of_a_kernel_thread_is_stored(
         shared_directories, setup_flags, entry_flags):
     path, data = shared_directories[0] / "file", os.urandom(3 * MIB)
