@@ -6,7 +6,8 @@
 
 **Cause.** The kernel resolves `SEEK_END` from its own size, and only descriptors for reading have a watch.
 
-**Fix.** For a descriptor without a watch, the mount reads the call's `struct flock`. With `SEEK_END`, it asks the partition for the size, and moves the range. That applies to locks, unlocks and `F_GETLK`.
+**Fix.** For a descriptor without a watch, the mount reads the call's `struct flock`. With `SEEK_END`, it asks the partition for the size, and moves the range. That applies to locks and `F_GETLK`.
+A first version also moved unlocks. A model testing it found that they then failed in an outage, and never released. They use the kernel's size, which the grant has refreshed.
 
 **Rejected.** A watch for each writer would make every append to a shared log wait for all other mounts. A refusal of the old range would fail the usual idiom for appends.
 

@@ -64,6 +64,8 @@ Task<Result<FileLock>> resolve_lock_range(KernelRequest& request, uint64_t open_
   QFS_CO_RETURN_IF_ERROR(check_lock_range(*node, lock));
   if (lock.is_flock || context.open_files.at(open_handle).watch || node->mapping.has_final_pages)
     co_return lock;
+  // An unlock must not fail in an outage. The grant has refreshed the kernel's size.
+  if (lock.type == LockType::kUnlocked) co_return lock;
   const std::optional<int64_t> offset =
       co_await read_lock_offset_from_end(context.caller_inspector, request.get_caller().pid);
   if (!offset) co_return lock;

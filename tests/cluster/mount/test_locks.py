@@ -172,6 +172,7 @@ def test_lock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths, 
         query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
         conflict = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))
         assert conflict[2:4] == (size + 20, 10)
-        os.ftruncate(second, size + 20)
-        fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        # An unlock needs no query, so it uses the size at the grant.
+        os.ftruncate(second, size + 100)
+        fcntl.lockf(first, fcntl.LOCK_UN, -10, 30, os.SEEK_END)
         fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
