@@ -57,13 +57,15 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     co_return make_error(ErrorCode::kPermissionDenied, "inode_id={} is frozen or published",
                          node->handle.inode_id);
   }
-  // Ganesha would reopen such a descriptor with O_RDWR for the next user who only reads.
-  if ((flags & O_ACCMODE) != O_RDWR && !context_.nfs_gateway.is_server_thread(thread_id))
-    co_return true;
+  // Its SETATTR could wait for the inode's lock behind a truncation that waits for this file's
+  // close.
   if (node->kernel_attributes.get_latest().may_need_recreation() &&
       co_await is_truncating_call(context_.caller_inspector, thread_id) == true) {
     co_return reservations_.refuse_call(thread_id, *node);
   }
+  // Ganesha would reopen such a descriptor with O_RDWR for the next user who only reads.
+  if ((flags & O_ACCMODE) != O_RDWR && !context_.nfs_gateway.is_server_thread(thread_id))
+    co_return true;
   co_return make_final_contents_error(node->handle.inode_id);
 }
 

@@ -73,6 +73,9 @@ Task<Result<std::optional<NodeSelector::Selection>>> NodeReservations::select_no
   if (needs_reservation)
     needs_reservation =
         !co_await context_.mount_table_monitor.is_mount_point(lookup.entry, thread_id);
+  co_await wait_for_reserved_node(
+      thread_id, {file.handle.inode_id,
+                  file.handle.generation + (needs_reservation && file.is_frozen ? 1 : 0)});
   if (!needs_reservation) {
     end_call(thread_id);
     detach_node_with_other_id(file);
@@ -110,6 +113,19 @@ Task<std::shared_ptr<MountNode>> NodeReservations::find_next_node(FileAttributes
     if (!nodes.find_node(file.handle)) co_return nodes.add_node(file);
   }
   co_return nodes.add_private_node(file, next_handle);
+}
+
+// Another thread's call needs its reserved node to pass to the later generation `handle`. A second
+// node for that would fail the call, which the kernel may have repeated already.
+Task<void> NodeReservations::wait_for_reserved_node(pid_t thread_id, FileHandle handle) {
+  const std::shared_ptr<MountNode> node = context_.nodes.find_reserved_node(handle.inode_id);
+  if (!node) co_return;
+  const ReservationState& reservation = node->reservation;
+  const auto is_ready = [&] {
+    return node->handle.generation >= handle.generation || node->may_change_generation() ||
+           reservation.thread_ids.size() == reservation.thread_ids.count(thread_id);
+  };
+  co_await changed_.wait_until(is_ready, reservation.wait_deadline);
 }
 
 // Only a node with the generation's own id gives file handles that are valid on other mounts.

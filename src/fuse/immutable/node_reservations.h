@@ -73,6 +73,7 @@ class NodeReservations {
   };
 
   Task<std::shared_ptr<MountNode>> find_next_node(FileAttributes file, FileHandle next_handle);
+  Task<void> wait_for_reserved_node(pid_t thread_id, FileHandle handle);
   void detach_node_with_other_id(const FileAttributes& file);
   void start_call(pid_t thread_id, Call call);
   void end_call(pid_t thread_id);
