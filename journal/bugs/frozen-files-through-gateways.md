@@ -26,3 +26,6 @@ Both gateways open the file without `O_TRUNC`, by a handle or through `/proc/sel
 In Samba, `open_file` of `source3/smbd/open.c` always removes `O_TRUNC`, to truncate later under its share-mode lock. In Ganesha 4.3, the truncation is `vfs_setattr2` on the descriptor of a handle. Neither has a setting for it.
 An NFS client would also keep the handle of the old generation. Nothing was built. The refusal is definite, and a deletion followed by a creation works.
 The test is `test_smb_client_overwrites_a_frozen_file`.
+
+An SMB open with `MAXIMUM_ALLOWED` is refused too, although that client may only want to read.
+Admitting `O_RDWR` for Samba alone was considered, and not built. It needs another rule that recognizes a program, and the `ftruncate` could only recreate a file that no other descriptor of the gateway has open.

@@ -210,6 +210,16 @@ def test_former_holder_is_fenced_in_a_container_with_its_own_run_directory(clust
     check_known_issue((cluster.mounts[1] / "data").exists(), "the former holder removed the file")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue lost-lock-after-setsid")
+def test_former_holder_is_fenced_in_a_new_session(cluster):
+    script = "flock lock setsid --wait sh -c 'echo locked; read line; rm data; echo $?'"
+    with run_lock_script(script, cluster.mounts[0]) as resume:
+        take_over_lock(cluster)
+        status = resume()
+    assert status in (b"0\n", b"1\n")
+    check_known_issue(status == b"1\n", "the former holder removed the file")
+
+
 def test_process_that_locks_a_file_again_on_another_mount_is_its_next_holder(cluster):
     with open_descriptor(cluster.mounts[0] / "lock", os.O_RDWR | os.O_CREAT) as lock, \
             open_descriptor(cluster.mounts[0] / "other_lock", os.O_RDWR | os.O_CREAT) as other_lock:
