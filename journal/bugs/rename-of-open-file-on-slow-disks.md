@@ -1,4 +1,4 @@
-# On slow disks, the rename of an open file between partitions failed
+# On slow disks, the rename of an open file between partitions fails (not fixed)
 
 **Found by** a model testing the fix of [writes behind a kernel lock](write-behind-kernel-lock.md), which caused it.
 
@@ -6,12 +6,11 @@
 
 **Cause.** Such a change is sent in attempts of 1.5 s. A transaction needs several syncs, so the abort at the end of each attempt ended it.
 
-**Fix.** Once a leader has answered such an abort before a link, removal or rename, the next attempt has the rest of the timeout. In an outage no leader answers, and the attempts stay short.
-Doubling the attempts was rejected by calculation: at 700 ms, only the third would be long enough, and too late.
+**What failed.** Once a leader had answered such an abort, the next attempt got the rest of the timeout. In the simulation, the rename then took 5.4 s with disks of 600 ms and 7.2 s at 800 ms.
+A model testing that fix showed that a healthy coordinator also answers the abort while the target's partition hangs. A write to a healthy partition then waited 7.7 s behind the long attempt, instead of 0.5 s.
+That breaks P2, and the old bug needs disks outside it, so the fix was reverted.
 
-**Cost.** On a partition that needs over 1 s for that change, a write that arrives during the second attempt waits for it, as in 0.6.0.
+**Not tried.** Extending a running transaction by repeating its sequence number with a new short deadline, without an abort in between.
 
-In the simulation, the rename failed from disks of 600 ms. It now takes 5.4 s there and 7.2 s at 800 ms, and still times out at 1 s.
-
-**Test.** `InterruptibleRenameBetweenPartitionsSucceedsOnSlowDisks`. A test on a real cluster failed 2 of 8 runs with the fix, and was not kept. In the run that was examined,
-delaying the disks one after another had caused hand-overs, and elections on such disks left a partition without a leader for over 5 s.
+**Test.** `InterruptibleRenameBetweenPartitionsSucceedsOnSlowDisks` is expected to fail. A test on a real cluster failed 2 of 8 runs even with the fix:
+delaying the disks one after another caused hand-overs, and elections on such disks left a partition without a leader for over 5 s.

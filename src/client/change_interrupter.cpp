@@ -9,18 +9,14 @@
 namespace quorumfs {
 
 Task<Result<proto::MutationResponse>> ChangeInterrupter::run_change(Attempt attempt,
-                                                                    Deadline deadline,
-                                                                    bool may_be_transaction) {
+                                                                    Deadline deadline) {
   ++running_count_;
   const absl::Cleanup end_change = [this] {
     if (--running_count_ == 0) is_interrupted_ = false;
     state_changed_.notify_all();
   };
-  bool needs_long_attempt = false;
   const auto run_attempt = [&]() -> Task<Result<proto::MutationResponse>> {
-    const TimePoint start_time = runtime_.get_time();
-    const Deadline attempt_deadline =
-        needs_long_attempt ? deadline : std::min(deadline, start_time + attempt_timeout_);
+    const Deadline attempt_deadline = std::min(deadline, runtime_.get_time() + attempt_timeout_);
     std::optional<Result<proto::MutationResponse>> result;
     const auto store_result = [&]() -> Task<void> {
       result = co_await attempt(attempt_deadline);
@@ -30,14 +26,9 @@ Task<Result<proto::MutationResponse>> ChangeInterrupter::run_change(Attempt atte
     scope.spawn(store_result());
     co_await state_changed_.wait_until([&] { return result || is_interrupted_; });
     co_await scope.join(attempt_deadline);
-    if (result) {
-      // No abort is sent before two thirds of the timeout.
-      needs_long_attempt = may_be_transaction && has_error(*result, ErrorCode::kOverloaded) &&
-                           runtime_.get_time() - start_time >= attempt_timeout_ * 2 / 3;
-      co_return std::move(*result);
-    }
+    if (result) co_return std::move(*result);
     co_return make_error(ErrorCode::kOutcomeUnknown, "the mutation was unanswered for {} ms",
-                         (attempt_deadline - start_time) / 1ms);
+                         attempt_timeout_ / 1ms);
   };
   const auto should_retry = [&](const Error& error) {
     return is_definite_refusal(error) && !is_interrupted_ && runtime_.get_time() < deadline;

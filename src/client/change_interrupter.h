@@ -19,11 +19,7 @@ class ChangeInterrupter {
       : runtime_(runtime), attempt_timeout_(attempt_timeout) {}
 
   // Repeats `attempt` after each definite refusal, until `deadline` or an interruption.
-  // The abort that ends an attempt also ends a running transaction. So if the change
-  // `may_be_transaction`, and the leader has answered that abort, the next attempt has until
-  // `deadline`.
-  Task<Result<proto::MutationResponse>> run_change(Attempt attempt, Deadline deadline,
-                                                   bool may_be_transaction);
+  Task<Result<proto::MutationResponse>> run_change(Attempt attempt, Deadline deadline);
   bool has_running_changes() const { return running_count_ > 0; }
   // Waits until the running changes have ended. Returns whether one of them has failed early.
   Task<bool> interrupt_changes();

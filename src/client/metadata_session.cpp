@@ -19,10 +19,6 @@ bool is_outcome(const Result<proto::MutationResponse>& abort_result) {
          classify_attempt_error(abort_result.error().code) == AttemptOutcome::kFinal;
 }
 
-bool changes_names(const proto::MutationRequest& request) {
-  return request.has_link_inode() || request.has_remove_entry() || request.has_rename_entry();
-}
-
 }  // namespace
 
 MetadataSession::MetadataSession(Runtime& runtime, GroupClient& group_client,
@@ -40,12 +36,11 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_mutation(proto::Muta
   std::shared_ptr<ChangeInterrupter> interrupter = find_interrupter(request);
   if (!interrupter) return send_attempt(std::move(request), deadline, options);
   options.settlement_deadline = std::max(options.settlement_deadline, deadline);
-  const bool may_be_transaction = changes_names(request);
   return interrupter->run_change(
       [this, interrupter, request = std::move(request), options](Deadline attempt_deadline) {
         return send_attempt(request, attempt_deadline, options);
       },
-      deadline, may_be_transaction);
+      deadline);
 }
 
 std::shared_ptr<ChangeInterrupter> MetadataSession::make_changes_interruptible(
@@ -60,7 +55,8 @@ std::shared_ptr<ChangeInterrupter> MetadataSession::make_changes_interruptible(
 std::shared_ptr<ChangeInterrupter> MetadataSession::find_interrupter(
     const proto::MutationRequest& request) const {
   if (!request.has_set_attributes() && !request.has_allocate_range() &&
-      !request.has_set_extended_attribute() && !changes_names(request)) {
+      !request.has_set_extended_attribute() && !request.has_link_inode() &&
+      !request.has_remove_entry() && !request.has_rename_entry()) {
     return nullptr;
   }
   const auto found = interrupters_.find(get_routing_inode(request));
