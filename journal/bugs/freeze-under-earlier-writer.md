@@ -7,7 +7,8 @@
 **Cause.** Only the writers of write-once files register, so the cluster had no record of that descriptor.
 
 **Fix.** Any other writer claims generation 0 of its inode, which retains no file. Claims are reported in the background, and only for files that stay open for over 1 s.
-The command sets the attribute everywhere, waits as long as a deleted file waits for a first claim, and then freezes. From version 3, that skips a file with such a claim.
+The command sets the attribute everywhere, waits as long as a deleted file waits for a first claim, and then freezes. From version 3, no file with such a claim freezes.
+The first version checked the claim only for the command. A model testing it froze the file by the close of a later writer, and through a descriptor that a takeover had inherited from 0.6.0.
 
 | Rejected | Reason |
 |---|---|

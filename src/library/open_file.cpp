@@ -23,10 +23,11 @@ Task<Result<FileAttributes>> OpenFile::open_path(Client& client, std::string pat
 void OpenFile::claim_file(Client& client, const FileAttributes& attributes) {
   claim_ = client.claim_file(attributes.handle);
   is_write_once_ = attributes.needs_writer_registration();
+  has_final_contents_ = attributes.has_final_contents();
 }
 
 void OpenFile::claim_as_writer(Client& client) {
-  if (!is_write_once_ && !writer_claim_)
+  if (!is_write_once_ && !has_final_contents_ && !writer_claim_)
     writer_claim_ = client.claim_file({claim_->inode_id, kWriterClaimGeneration});
 }
 

@@ -60,6 +60,7 @@ class OpenFile {
   // See kWriterClaimGeneration.
   FileClaim writer_claim_;
   bool is_write_once_ = false;
+  bool has_final_contents_ = false;
   std::atomic<bool> is_writer_ = false;
 };
 

@@ -10,7 +10,7 @@ inline constexpr Duration kWriterRenewalInterval = 1min;
 // A registration of this age no longer prevents a freeze, by the wall times of the leaders.
 inline constexpr Duration kWriterTimeout = 5min;
 // A writer without a registration claims this generation of its inode. That retains no file, and
-// prevents WRITER_ACTION_FREEZE from version 3.
+// prevents a freeze from version 3.
 inline constexpr uint64_t kWriterClaimGeneration = 0;
 
 }  // namespace quorumfs

@@ -101,7 +101,7 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
   if (keeps_deleted_file || attributes.link_count == 0) {
     file.claim = context.client.claim_file(node.handle);
   }
-  if (is_writable(flags) && !file.is_registered_writer)
+  if (is_writable(flags) && !file.is_registered_writer && !attributes.has_final_contents())
     file.writer_claim = context.client.claim_file({node.handle.inode_id, kWriterClaimGeneration});
   if (is_writable(flags) && has_space && may_buffer_writes(context, file) &&
       (flags & (O_DSYNC | O_DIRECT)) == 0) {

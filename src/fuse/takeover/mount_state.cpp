@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "fuse/mount_context.h"
+#include "protocol/writer_timing.h"
 
 namespace quorumfs {
 namespace {
@@ -57,7 +58,13 @@ void restore_references(MountContext& context, const FileReferences& references,
   file.node = context.nodes.get_node(references.node_id);
   file.node->writes.sequencer->finish_decoded_groups();
   if (file.claim) file.claim = context.client.claim_file(*file.claim);
-  if (file.writer_claim) file.writer_claim = context.client.claim_file(*file.writer_claim);
+  // The state of 0.6.0 has no writer claims, and does not show which handles can write.
+  if (const FileAttributes& attributes = file.node->kernel_attributes.get_latest();
+      file.writer_claim || (file.node->writer_count > 0 && !attributes.is_write_once &&
+                            !attributes.has_final_contents())) {
+    file.writer_claim =
+        context.client.claim_file({file.node->handle.inode_id, kWriterClaimGeneration});
+  }
   if (references.watch) file.watch = context.open_file_updater.restore_watch(*references.watch);
   if (!references.has_write_buffer) return;
   // The takeover can have removed the option `writeback`. A failed buffer accepts no write.

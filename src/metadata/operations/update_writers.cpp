@@ -45,19 +45,20 @@ bool unregister_writer(InodeUpdate& file, uint64_t client_id) {
   return has_last_change;
 }
 
-void freeze_if_idle(const Mutation& mutation, InodeUpdate& file) {
-  erase_expired_writers(mutation, file);
-  const proto::InodeAttributes& attributes = file.get_attributes();
-  if (!can_freeze(attributes) || attributes.size() == 0 || !file.get_record().writers().empty())
-    return;
-  // A new ctime after close(2) has returned would look like a concurrent change to tar and git.
-  file.change_attributes(attributes.ctime_ns()).set_is_frozen(true);
-}
-
 bool has_writer_claim(const InodeUpdate& file) {
   const PartitionTables& tables = file.get_tables();
   return tables.has_feature(kCorrectionsFeature) &&
          tables.retained_files.has_claim({file.get_inode_id(), kWriterClaimGeneration});
+}
+
+void freeze_if_idle(const Mutation& mutation, InodeUpdate& file) {
+  erase_expired_writers(mutation, file);
+  const proto::InodeAttributes& attributes = file.get_attributes();
+  if (!can_freeze(attributes) || attributes.size() == 0 || !file.get_record().writers().empty() ||
+      has_writer_claim(file))
+    return;
+  // A new ctime after close(2) has returned would look like a concurrent change to tar and git.
+  file.change_attributes(attributes.ctime_ns()).set_is_frozen(true);
 }
 
 MutationTargets list_writer_targets(const proto::MutationRequest& request) {
@@ -104,7 +105,7 @@ Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, In
       if (unregister_writer(file, client_id)) freeze_if_idle(mutation, file);
       break;
     default:
-      if (!has_writer_claim(file)) freeze_if_idle(mutation, file);
+      freeze_if_idle(mutation, file);
   }
   return make_attributes_response(file);
 }

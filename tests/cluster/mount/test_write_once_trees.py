@@ -252,6 +252,8 @@ def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, s
             writer.write(b"old")
             writer.flush()
         shared_cluster.run_command("write-once", "-r", "on", path)
+        with file_system.open(f"{path}/appended", "ab") as later_writer:
+            later_writer.write(b"later")
         assert [file.name for file in directory.iterdir() if is_frozen(file)] == ["read"]
         for writer in writers:
             writer.write(b"new")
