@@ -15,11 +15,12 @@
 
 **Tests.** `test_full_target_keeps_moved_and_replaced_files`, `test_file_stays_if_its_replacement_does_not_fit`, `test_target_keeps_its_files_while_the_source_cannot_read_their_successors`.
 
-## Two later finds
+## Later finds
 
 | Symptom | Cause | Fix |
 |---|---|---|
 | A regression: a full target kept a half-updated file that the source had deleted, and stayed full | The removal required the size and mtime of a snapshot | It needs those only if a recorded snapshot has another inode at that path (`test_full_target_loses_a_half_updated_file_that_the_source_has_deleted`) |
+| A nearly full target lost 30 of 40 moved files | Their new directories did not fit, and the end of the run removed the staging directory | Staged inodes stay until a run has no failure (`test_moved_files_stay_if_their_directories_do_not_fit`). The next run still copies those files again |
 | A target volume lost its last complete snapshot | A removal in the last phase cleared the snapshot's name, to end the trust in the target | The name stays, because the next diff lists what was removed. The tester's trigger was already gone, so this has no test |
 
 ## Two tests that failed once

@@ -60,9 +60,7 @@ Task<Result<InodeId>> ClusterDestination::replace_entry(const DestinationEntry& 
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, inode));
   Result<void> result;
-  if (options_.handle_creation)
-    result = co_await options_.handle_creation(entry, inode->handle.inode_id);
-  if (result && initialize) result = co_await initialize(inode->handle);
+  if (initialize) result = co_await initialize(inode->handle);
   if (result && name != entry.name) {
     result = co_await rename_temporary_entry(client_, name, entry, RenameMode::kReplace);
     if (has_error(result, ErrorCode::kOutcomeUnknown)) {
@@ -231,8 +229,6 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
   QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   Result<FileAttributes> directory = co_await client_.create_directory(
       entry.directory_id, entry.name, make_inode_template(metadata, options_.default_inode));
-  if (directory && options_.handle_creation)
-    QFS_CO_RETURN_IF_ERROR(co_await options_.handle_creation(entry, directory->handle.inode_id));
   if (has_error(directory, ErrorCode::kAlreadyExists) && !options_.creates_exclusively) {
     directory = co_await client_.look_up_entry(entry.directory_id, entry.name);
   }

@@ -36,6 +36,7 @@ class TargetComparison {
     Result<InodeId> inode_id;
   };
 
+  Task<Result<void>> remove_staged_entries();
   Task<void> record_failure(Result<void> result);
   Task<Result<void>> visit_entry(std::string path, DirectoryEntry source_entry, bool is_stale);
   Task<Result<void>> correct_entry(Entry& entry, DirectoryEntry source_entry);
@@ -64,6 +65,7 @@ class TargetComparison {
   std::set<InodeId> corrected_stale_ids_;
   // The stale inodes that were not visited may be below that directory.
   bool has_failed_directory_ = false;
+  bool has_failure_ = false;
   Result<void> outage_;
 };
 

@@ -10,8 +10,7 @@ namespace quorumfs {
 namespace {
 
 Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapshot,
-                             const RestoreRequest& request, EntryLocation entry,
-                             decltype(ClusterDestinationOptions::handle_creation) handle_creation) {
+                             const RestoreRequest& request, EntryLocation entry) {
   const RollbackDetector rollbacks(client);
   const SnapshotReader reader(client);
   QFS_CO_ASSIGN_OR_RETURN(const SnapshotInode inode,
@@ -28,8 +27,7 @@ Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapsho
                                           .creates_exclusively = !request.is_resumed,
                                           .keeps_equal_files = request.is_resumed,
                                           .replaces_in_place = request.is_resumed,
-                                          .removes_other_attributes = true,
-                                          .handle_creation = std::move(handle_creation)});
+                                          .removes_other_attributes = true});
   TreeCopy copy(source, destination, walk, /*preserves_metadata=*/true);
   QFS_CO_RETURN_IF_ERROR(
       co_await copy.copy_entry(root, {request.destination_path, entry.directory_id, entry.name}));
@@ -48,11 +46,9 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
                           co_await resolve_parent(client, request.destination_path));
   QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
                           co_await find_snapshot(client, volume_id, name));
-  // Each run has its own holder, so that one which finds the destination taken releases no other's.
-  // Its prefix is random at first, and then the id of the partial copy, whose files may be
-  // replaced.
-  const auto make_prefix = [](uint64_t id) { return fmt::format("{:016x}-", id); };
-  const std::string run_prefix = make_prefix(client.get_runtime().get_random());
+  // The hold also shows that the destination is a partial copy, whose files may be replaced.
+  // Each run has its own, so that one which finds the destination taken releases no other's.
+  const std::string run_prefix = fmt::format("{:016x}-", client.get_runtime().get_random());
   const std::string destination_key = fmt::format("restore-{}-{}", entry.directory_id, entry.name)
                                           .substr(0, kMaxNameLength - run_prefix.size());
   std::vector<std::string> holders;
@@ -61,14 +57,8 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
         other.substr(std::min(other.size(), run_prefix.size())) == destination_key)
       holders.push_back(other);
   }
+  const bool is_interrupted = !holders.empty();
   const auto existing = co_await client.look_up_entry(entry.directory_id, entry.name);
-  // The holders of 0.6.0 have no prefix.
-  const auto resumed_holder = std::ranges::find_if(holders, [&](const std::string& holder) {
-    return existing && (holder == destination_key ||
-                        holder.starts_with(make_prefix(existing->handle.inode_id)));
-  });
-  const bool is_interrupted = resumed_holder != holders.end();
-  if (is_interrupted) std::swap(*resumed_holder, holders.back());
   if (!(request.is_resumed && is_interrupted) && !has_error(existing, ErrorCode::kNotFound)) {
     QFS_CO_RETURN_IF_ERROR(add_path_to_error(request.destination_path, existing));
     co_return make_error(ErrorCode::kAlreadyExists, "{} exists{}", request.destination_path,
@@ -78,16 +68,8 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
   request.is_resumed = request.is_resumed && is_interrupted;
   if (!request.is_resumed) holders.push_back(run_prefix + destination_key);
   QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holders.back()));
-  const auto record_partial_copy = [&](const DestinationEntry& created,
-                                       InodeId inode_id) -> Task<Result<void>> {
-    if (created.path != request.destination_path) co_return {};
-    const std::string holder = make_prefix(inode_id) + destination_key;
-    QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holder));
-    const std::string earlier_holder = std::exchange(holders.back(), holder);
-    co_return co_await release_snapshot(client, volume_id, name, earlier_holder);
-  };
-  const Result<void> copied = co_await copy_tree(client, walk, {volume_id, record.snapshot_id()},
-                                                 request, entry, record_partial_copy);
+  const Result<void> copied =
+      co_await copy_tree(client, walk, {volume_id, record.snapshot_id()}, request, entry);
   // With kAlreadyExists, the destination is another client's.
   if (!walk.get_result(copied) && !has_error(copied, ErrorCode::kAlreadyExists)) {
     const auto partial_copy = co_await client.look_up_entry(entry.directory_id, entry.name);

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from administration import start_cluster_with_metadata_nodes
-from disk_support import mount_tmpfs
+from disk_support import mount_file_system, mount_tmpfs
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 from mount_support import write_at_offset
@@ -203,6 +203,25 @@ def test_full_target_loses_a_half_updated_file_that_the_source_has_deleted(
         fill_file_system(target / "log")
         (source / "log").unlink()
         check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+def test_moved_files_stay_if_their_directories_do_not_fit(shared_cluster, source, tmp_path):
+    file_count = 20
+    with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", f"nr_inodes={file_count + 15}",
+                           "tmpfs") as target:
+        arguments = ["--to-directory", target]
+        for index in range(file_count):
+            (source / f"frame{index}").write_text("pixels")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        for index in range(file_count):
+            (source / f"shot{index}").mkdir()
+            (source / f"frame{index}").rename(source / f"shot{index}/frame")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        assert sum(path.is_file() and path.read_text() == "pixels"
+                   for path in target.rglob("*")) == file_count
+        subprocess.run(["mount", "-o", "remount,nr_inodes=1000", target], check=True)
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        assert not (target / ".quorumfs-mirror/staging").exists()
 
 
 def test_file_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
