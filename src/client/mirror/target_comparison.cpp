@@ -212,7 +212,19 @@ Task<Result<void>> TargetComparison::correct_metadata(SourceEntry source,
   co_return co_await target_.update_metadata(source.path, std::move(metadata));
 }
 
+// Concurrent copies compete for the space that their old versions have not freed yet.
 Task<Result<void>> TargetComparison::copy_file(Entry entry) {
+  if (!lacks_space_) {
+    const auto permit = co_await copy_permits_.acquire();
+    const Result<void> result = co_await try_copy_file(entry);
+    if (!is_space_error(result)) co_return result;
+    lacks_space_ = true;
+  }
+  const auto all_permits = co_await copy_permits_.acquire(kCopyPermitCount);
+  co_return co_await try_copy_file(std::move(entry));
+}
+
+Task<Result<void>> TargetComparison::try_copy_file(Entry entry) {
   const std::string& path = entry.source.path;
   QFS_CO_RETURN_IF_ERROR(co_await target_.make_directory_writable(get_target_directory_path(path)));
   std::string copy_path = path;

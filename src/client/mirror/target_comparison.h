@@ -47,6 +47,7 @@ class TargetComparison {
   Task<Result<void>> correct_file(Entry entry);
   Task<Result<void>> correct_metadata(SourceEntry source, std::optional<TargetStatus> status);
   Task<Result<void>> copy_file(Entry entry);
+  Task<Result<void>> try_copy_file(Entry entry);
   Task<Result<void>> remove_entry(std::string path);
 
   MirrorPass& pass_;
@@ -65,6 +66,10 @@ class TargetComparison {
   std::set<InodeId> corrected_stale_ids_;
   // The stale inodes that were not visited may be below that directory.
   bool has_failed_directory_ = false;
+  // After a lack of space, each copy takes all permits and so runs alone.
+  static constexpr uint64_t kCopyPermitCount = UINT32_MAX;
+  Semaphore copy_permits_{kCopyPermitCount};
+  bool lacks_space_ = false;
   bool has_failure_ = false;
   Result<void> outage_;
 };

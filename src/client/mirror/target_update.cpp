@@ -64,9 +64,7 @@ Task<Result<void>> TargetUpdate::stage_moved_inodes() {
   }
   // Its directory is removed or moved, and its successor may have lost its data.
   const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
-  for (Item& item : list_deleted_links()) {
-    if (new_file_paths.contains(item.path)) items.push_back(std::move(item));
-  }
+  std::ranges::move(list_replaced_files(new_file_paths), std::back_inserter(items));
   const Result<void> staging = co_await create_private_directory(target_, kMirrorStagingPath);
   const auto stage_inode = [&](const Item& item) -> Task<Result<void>> {
     QFS_CO_RETURN_IF_ERROR(staging);
@@ -119,9 +117,7 @@ Task<Result<void>> TargetUpdate::add_new_links() {
                              std::bind_front(&TargetUpdate::place_directory, this)));
   for (const Item& item : failed_directories) pass_.stale_inode_ids.insert(item.inode_id);
   const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
-  std::vector<Item> replaced_files = list_deleted_links();
-  std::erase_if(replaced_files,
-                [&](const Item& item) { return !new_file_paths.contains(item.path); });
+  std::vector<Item> replaced_files = list_replaced_files(new_file_paths);
   for (const Item& item : replaced_files)
     pass_.stale_inode_ids.insert(new_file_paths.at(item.path));
   const auto place_replaced_file = [&](const Item& item) -> Task<Result<void>> {
@@ -160,9 +156,13 @@ Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId
     const DirectoryEntry entry{.inode_id = item.inode_id};
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                             co_await old_source.get_attributes(item.path, entry));
-    if (!status.attributes.is_regular_file()) co_return {};
+    if ((status.attributes.mode & S_IFMT) != (attributes.mode & S_IFMT)) co_return {};
+    if (attributes.is_directory()) {
+      QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await target_.list_names(item.path));
+      if (!names.empty()) co_return {};
+    }
     // Otherwise it is half updated, a partial copy, or the inode of another snapshot.
-    if (!status.resembles_source(attributes)) {
+    if (!attributes.is_regular_file() || !status.resembles_source(attributes)) {
       for (const SnapshotId snapshot_id : recorded_ids) {
         const Result<SnapshotInode> inode =
             co_await reader.resolve_path({diff_.snapshots.volume_id, snapshot_id}, item.path);
@@ -176,7 +176,8 @@ Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId
     ++removal_count;
     co_return {};
   };
-  QFS_CO_RETURN_IF_ERROR(co_await process_items(list_deleted_links(), Order::kAny, remove_file));
+  QFS_CO_RETURN_IF_ERROR(
+      co_await process_items(list_deleted_links(), Order::kChildrenFirst, remove_file));
   co_return removal_count;
 }
 
@@ -252,12 +253,22 @@ std::vector<TargetUpdate::Item> TargetUpdate::list_deleted_links() const {
   const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> items;
   for (const auto& [inode_id, inode] : diff_.inodes) {
-    if (!S_ISREG(inode.file_type) || !inode.links[kNewSide].empty()) continue;
+    if (!inode.links[kNewSide].empty()) continue;
     for (const DiffLink& link : inode.links[kOldSide]) {
       if (!new_file_links.contains(link))
         items.push_back({inode_id, get_target_path(kOldSide, link), link});
     }
   }
+  return items;
+}
+
+std::vector<TargetUpdate::Item> TargetUpdate::list_replaced_files(
+    const std::map<std::string, InodeId>& new_file_paths) const {
+  std::vector<Item> items = list_deleted_links();
+  std::erase_if(items, [&](const Item& item) {
+    return !S_ISREG(diff_.inodes.at(item.inode_id).file_type) ||
+           !new_file_paths.contains(item.path);
+  });
   return items;
 }
 

@@ -20,9 +20,9 @@ class TargetUpdate {
   // By then, an entry that exists at a new path is the right inode, a partial copy of it, or stale.
   Task<Result<void>> add_new_links();
 
-  // No phase: it only frees space, and needs none. Removes the files of the old snapshot that the
-  // new one has under no name and has not replaced. The target can have the paths of any of
-  // `recorded_ids`. Returns the number of removals.
+  // No phase: it only frees space, and needs none. Removes the files and empty directories of the
+  // old snapshot that the new one has under no name and has not replaced. The target can have the
+  // paths of any of `recorded_ids`. Returns the number of removals.
   Task<Result<uint64_t>> remove_deleted_files(std::vector<SnapshotId> recorded_ids);
 
  private:
@@ -47,8 +47,10 @@ class TargetUpdate {
                               const std::map<InodeId, std::string>& staged_paths = {}) const;
   // Returns the new files' inode ids by their paths.
   std::map<std::string, InodeId> list_new_file_paths() const;
-  // Returns the old links of the deleted regular files, except those that a new file gets.
+  // Returns the old links of the deleted inodes, except those that a new file gets.
   std::vector<Item> list_deleted_links() const;
+  // Returns those of them that are regular files and have one of `new_file_paths`.
+  std::vector<Item> list_replaced_files(const std::map<std::string, InodeId>& new_file_paths) const;
   // Starts with the root.
   std::vector<Item> list_directories(DiffSide side) const;
 

@@ -12,6 +12,7 @@ import pytest
 
 from administration import start_cluster_with_metadata_nodes
 from disk_support import mount_file_system, mount_tmpfs
+from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 from mount_support import write_at_offset
@@ -222,6 +223,46 @@ def test_moved_files_stay_if_their_directories_do_not_fit(shared_cluster, source
         subprocess.run(["mount", "-o", "remount,nr_inodes=1000", target], check=True)
         check_mirror_run(shared_cluster, source.name, target, *arguments)
         assert not (target / ".quorumfs-mirror/staging").exists()
+
+
+def test_replacements_that_fit_only_one_at_a_time_are_copied(shared_cluster, source, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 38 << 20) as target:
+        for _ in range(2):
+            for index in range(3):
+                (source / f"frame{index}").unlink(missing_ok=True)
+                (source / f"frame{index}").write_bytes(os.urandom(9 << 20))
+            result = run_mirror(shared_cluster, source, "--to-directory", target)
+            assert result.returncode == 0, result.stderr
+        for path in source.iterdir():
+            assert (target / path.name).read_bytes() == path.read_bytes()
+
+
+def test_target_without_inodes_recovers_from_deleted_directories(shared_cluster, source, tmp_path):
+    with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "tmpfs") as target:
+        arguments = ["--to-directory", target]
+        (source / "shot/frames").mkdir(parents=True)
+        (source / "shot/latest").symlink_to("frames")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        usage = os.statvfs(target)
+        option = f"remount,nr_inodes={usage.f_files - usage.f_ffree}"
+        subprocess.run(["mount", "-o", option, target], check=True)
+        shutil.rmtree(source / "shot")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-replaces-file-by-partial-one")
+def test_file_stays_until_the_moved_file_that_replaces_it_is_updated(
+        shared_cluster, source, tmp_path):
+    """A lack of space stands for any failure of the update."""
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
+        arguments = ["--to-directory", target]
+        (source / "frame").write_text("complete")
+        (source / "frame.tmp").write_text("header")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        write_at_offset(source / "frame.tmp", 6, bytes(2 << 20))
+        (source / "frame.tmp").rename(source / "frame")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        check_known_issue((target / "frame").read_bytes() == b"complete", "the old file is gone")
 
 
 def test_file_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
