@@ -51,10 +51,10 @@ Task<std::vector<SegmentId>> LeaderContext::list_all_segments(
   constexpr size_t kPageLength = 512;
   std::vector<SegmentId> segment_ids;
   while (true) {
+    co_await wait_for_scan_turn();
     const auto page = list_page(segment_ids.empty() ? 0 : segment_ids.back() + 1, kPageLength);
     segment_ids.insert(segment_ids.end(), page.begin(), page.end());
     if (page.size() < kPageLength) co_return segment_ids;
-    co_await runtime.yield();
   }
 }
 

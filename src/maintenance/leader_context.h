@@ -41,6 +41,11 @@ struct LeaderContext {
   Task<Result<void>> propose_updates(std::vector<proto::SegmentUpdate> updates) const;
   Task<Result<void>> propose_update(proto::SegmentUpdate update) const;
 
+  // Precedes each page of a scan. A new leader starts one scan per unverified node, while the
+  // writes of its predecessor wait for their results. All scans share one time slice per iteration.
+  AdmissionQueue::TurnAwaiter wait_for_scan_turn() const {
+    return shared.scan_queue.wait_for_turn(/*flow=*/{}, kNoDeadline);
+  }
   // Returns all the ids that `list_page(start_id, limit)` yields, without blocking the event loop.
   Task<std::vector<SegmentId>> list_all_segments(
       std::function<std::vector<SegmentId>(SegmentId, size_t)> list_page) const;

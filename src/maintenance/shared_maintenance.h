@@ -1,5 +1,6 @@
 #pragma once
 
+#include "io/runtime/admission_queue.h"
 #include "maintenance/connection_pacer.h"
 #include "maintenance/reclamation/space_monitor.h"
 #include "maintenance/reclamation/watermark_cache.h"
@@ -17,7 +18,8 @@ struct SharedMaintenance {
       : references(runtime, group_client, view),
         watermarks(group_client, view),
         connection_pacer(group_client.get_rpc_client()),
-        space(runtime, view) {}
+        space(runtime, view),
+        scan_queue(runtime) {}
 
   ReferenceCollector references;
   WatermarkCache watermarks;
@@ -26,6 +28,8 @@ struct SharedMaintenance {
   SpaceMonitor space;
   // For probes and listings of fragments.
   RequestBudget storage_budget{kStorageRequestsPerSecond};
+  // See LeaderContext::wait_for_scan_turn(). In the request queue, a long scan would be a backlog.
+  AdmissionQueue scan_queue;
 };
 
 }  // namespace quorumfs

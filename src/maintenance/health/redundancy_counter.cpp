@@ -23,7 +23,9 @@ std::optional<uint64_t> find_observed_incarnation(const proto::GetMaintenanceSta
 
 Task<void> RedundancyCounter::load_index() {
   if (!select_suspect_nodes()) co_return;
-  while (!index_.load_entries()) co_await context_.runtime.yield();
+  do {
+    co_await context_.wait_for_scan_turn();
+  } while (!index_.load_entries());
 }
 
 void RedundancyCounter::count_redundancy(const proto::GetMaintenanceStatusRequest& request,

@@ -111,7 +111,7 @@ Task<Result<void>> RackBalancer::follow_rack_changes() {
   }
   for (const auto& batch : split_into_batches(segment_ids, kClassificationBatchSize)) {
     QFS_CO_RETURN_IF_ERROR(co_await store_updates(classify_segments(batch)));
-    co_await context_.runtime.yield();
+    co_await context_.wait_for_scan_turn();
   }
 
   std::vector<proto::SegmentUpdate> updates;

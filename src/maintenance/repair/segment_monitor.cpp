@@ -148,7 +148,7 @@ void SegmentMonitor::request_check(SegmentId segment_id) {
 Task<void> SegmentMonitor::request_checks(const std::vector<SegmentId>& segment_ids) {
   for (size_t i = 0; i < segment_ids.size(); ++i) {
     request_check(segment_ids[i]);
-    if (i % 256 == 255) co_await context_.runtime.yield();
+    if (i % 256 == 255) co_await context_.wait_for_scan_turn();
   }
 }
 
