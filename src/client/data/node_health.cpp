@@ -91,6 +91,8 @@ void NodeHealthTable::record_failure(NodeHealth& node, const Error& error) {
     node.last_response_times = {};
     // The node may have moved or been removed.
     context_.cluster_view.request_refresh();
+    // In a rolling restart, the previous node has just returned.
+    expedite_probes();
   }
   set_condition(node, condition);
   node.last_use_time = context_.runtime.get_time();
@@ -215,8 +217,10 @@ Task<void> NodeHealthTable::probe_until_reachable(NodeHealth& node) {
     co_await probe_node(node, Lane::kSmallData);
     if (runtime.get_time() >= node.last_use_time + kProbingPeriod) {
       set_condition(node, NodeCondition::kHealthy);
-    } else if (needs_probe(node)) {
-      co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval));
+    } else if (needs_probe(node) &&
+               co_await probe_requested_.wait(runtime.get_time() + runtime.add_jitter(interval))) {
+      // The requested probe fails at once if it falls into the RpcClient's reconnect delay.
+      interval = kMinProbeInterval;
     }
   }
   node.is_being_probed = false;

@@ -115,6 +115,21 @@ TEST(StalledNodeTest, SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted) 
   check_known_issue(error_count == 0, "the first write to a hung disk is refused", error_count);
 }
 
+// The probes take longer than a write without a quorum waits for them.
+TEST(StalledNodeTest, RollingRestartOfNodesWithSlowDisksRefusesNoWrite) {
+  FakeCluster cluster(kShardCount);
+  for (const auto& node : cluster.nodes) node->disk_delay = 80ms;
+  cluster.warm_up();
+  for (int index = 0; index < kShardCount; ++index) {
+    SCOPED_TRACE(index);
+    cluster.nodes[index]->stop();
+    EXPECT_TRUE(is_ok(cluster.write_data("data")));
+    // The interval of a node's probes grows with its downtime.
+    cluster.simulator.run_for(index % 3 == 0 ? 3s : 200ms);
+    cluster.nodes[index]->start();
+  }
+}
+
 TEST(StalledNodeTest, NodeThatIsAlsoSlowForProbesCausesNoSegmentsBeyondTheRateLimit) {
   FakeCluster cluster(kShardCount);
   cluster.warm_up();
