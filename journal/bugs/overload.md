@@ -104,6 +104,39 @@ Two later runs of the four scenarios used 16 CPUs of a virtual machine. Builds a
 Four of those starvations were traced. In three, the client attempted at most two writes: its threads waited for lookups of 2 to 3 s, and for creations and renames of up to 8.5 s, which have the lowest weight.
 In the fourth, a circuit breaker refused writes for 1 s after the pause, and the write window then refused three in a row. No fix was tried. A higher weight for the first lookup of a light client is left to try.
 
+## Where the unknown writes lose their time
+
+These runs had 6 cores, so they are harsher than the scenarios: 18 nodes shared 4 cores, and 256 clients offered 6,000 writes/s, about three times the capacity.
+Two leaders were paused for 2.5 s, six times per run. Temporary logs showed each unknown call's attempts, each slow request and each long iteration.
+
+| Step | Duration |
+|---|---|
+| The commit is at the old leader, in its socket, queue or log, when that is paused | Up to 0.9 s |
+| The election | 0.2 to 0.6 s. A wasted term adds 0.3 s |
+| A client without a connection to the successor opens one | Up to 0.4 s |
+| The repetition waits for the successor's first entry, for its turn, and for its own entry | 0.4 to 1.3 s |
+
+A commit starts with 0.9 to 1.9 s, so the sum exceeds it. The abort needs a log entry too, and cannot be faster.
+The last step takes three to five iterations of the successor's loop. Each used 10 to 39 ms of processor time, but took 100 to 350 ms, because that thread got about a tenth of a core.
+
+| Variant | Unknown writes of each run |
+|---|---|
+| Before | 1,040 |
+| A: repetitions and aborts bypass the request queue | 521 |
+| B: a time slice that is exceeded, as by a preemption, does not shorten the next ones | 62 and 467 for both queues; 773 for the request queue |
+| A and B | 333, 511 |
+| **S: [the new leader's scans take turns](new-leader-scans-delay-writes.md)** | 225 |
+| S and B; S, A and B | 819; 1,032 |
+| S, A and R: the successor refuses a repeated commit that has no stored result, without a log entry | 102, 4; and 141 with B |
+
+Only R stands out from the noise. It was a prototype, and is not in the product, because it is wrong as it was measured: the refusal is definite only if no earlier attempt can still be applied.
+
+- The client must state that all unanswered attempts were for earlier terms. A broken connection or a relay can leave one in flight in the same term.
+- A node that has accepted an attempt can lose its term, win a later one, and append the attempt then. `MutationHandler` and `RaftReplica::propose` would have to compare the terms, on all nodes, so R needs a feature version.
+- It must apply only to a saturated successor. Otherwise a late write fails in a plain failover.
+
+Even the prototype left unknown writes in 14 of 18 rounds of pauses. B did not shorten creations either: their median was 1.4 to 3.0 s with it, and 1.6 to 2.6 s without. Nothing else was tried against starvation.
+
 ## Seeds and the commit weight
 
 Any change of the code shifts the simulations' random stream, and so acts like another seed. Seeds 5 to 7, in 189 runs, broke these:
