@@ -17,6 +17,11 @@ constexpr Duration kLoadedRoundTrip = 10ms;
 // In a loaded group, these multiply the margin and the time until a takeover.
 constexpr int kLoadedMarginFactor = 16;
 constexpr int kLoadedTimeFactor = 2;
+// A delay that is too short for those limits causes a takeover after this many windows.
+constexpr Duration kComparisonWindow = 1s;
+constexpr int kSlowWindowLimit = 3;
+// In margins. A leader with a shorter round trip is not compared, which needs no pings.
+constexpr int kMinComparedRoundTripFactor = 3;
 }  // namespace
 
 void LeaderMonitor::handle_append(NodeId leader_id, const Message& request) {
@@ -28,6 +33,7 @@ void LeaderMonitor::handle_append(NodeId leader_id, const Message& request) {
   is_loaded_ = slow_voter_count >= kSlowVoterLimit - 1 ||
                commit_trend_.is_rising(kMinCommitRateRise) ||
                typical_round_trip_.get_value(context_.now) > kLoadedRoundTrip;
+  if (slow_voter_count >= kSlowVoterLimit - 1) slow_window_count_ = 0;
   const bool is_timely = record_round_trip(request);
   if (slow_voter_count == kSlowVoterLimit || context_.options.takeover_timeout == 0s) {
     return stop_monitoring();
@@ -44,9 +50,11 @@ void LeaderMonitor::handle_append(NodeId leader_id, const Message& request) {
 
 bool LeaderMonitor::record_round_trip(const Message& request) {
   const TimePoint now = context_.now;
-  const Duration excess =
-      now - decode_time(request.follower_time_us()) - 2 * peer_round_trip_.get_value(now);
-  if (request.follower_time_us() == 0 || excess > get_margin(is_loaded_)) return false;
+  if (request.follower_time_us() == 0) return false;
+  const Duration round_trip = now - decode_time(request.follower_time_us());
+  min_leader_round_trip_ = std::min(min_leader_round_trip_.value_or(round_trip), round_trip);
+  const Duration excess = round_trip - 2 * peer_round_trip_.get_value(now);
+  if (excess > get_margin(is_loaded_) || has_lasting_delay()) return false;
   timely_append_time_ = now;
   if (excess > get_margin(/*is_loaded=*/false)) return true;
   peak_round_trip_.record_delay(request.peak_round_trip_us() * 1us, now);
@@ -54,8 +62,23 @@ bool LeaderMonitor::record_round_trip(const Message& request) {
   return true;
 }
 
+void LeaderMonitor::compare_min_round_trips() {
+  window_end_time_ = context_.now + kComparisonWindow;
+  const Duration round_trip = std::exchange(min_leader_round_trip_, {}).value_or(0s);
+  const std::optional<Duration> peer_round_trip = std::exchange(min_peer_round_trip_, {});
+  const Duration margin = get_margin(/*is_loaded=*/false);
+  const bool is_compared = round_trip > kMinComparedRoundTripFactor * margin;
+  const bool is_slow =
+      is_compared && peer_round_trip && round_trip > *peer_round_trip * 3 / 2 + margin;
+  slow_window_count_ = is_slow ? std::min(slow_window_count_ + 1, kSlowWindowLimit) : 0;
+  if (is_compared && !is_peer_round_open_) start_peer_round(proto::RAFT_PING);
+}
+
+bool LeaderMonitor::has_lasting_delay() const { return slow_window_count_ == kSlowWindowLimit; }
+
 void LeaderMonitor::stop_monitoring() {
   rank_ = 0;
+  slow_window_count_ = 0;
   cancel_takeover();
 }
 
@@ -113,6 +136,7 @@ Duration LeaderMonitor::get_margin(bool is_loaded) const {
 }
 
 Duration LeaderMonitor::get_peer_ping_delay() const {
+  if (has_lasting_delay()) return 0s;
   return peer_round_trip_.get_value(context_.now) + get_margin(is_loaded_);
 }
 
@@ -171,6 +195,7 @@ void LeaderMonitor::evaluate_pings() {
       late_duration_ += get_ping_interval();
     }
     const Duration sample = now - peer_round_time_;
+    min_peer_round_trip_ = std::min(min_peer_round_trip_.value_or(sample), sample);
     peer_round_trip_.set_value(std::min(sample, (3 * peer_round_trip_.get_value(now) + sample) / 4),
                                now);
   }
@@ -205,6 +230,7 @@ NodeId LeaderMonitor::advance() {
   }
   if (late_duration_ == 0s) required_durable_index_ = context_.get_log().get_last_index();
   evaluate_pings();
+  if (context_.now >= window_end_time_) compare_min_round_trips();
   // A candidate with a slow disk would delay the election.
   if (late_duration_ > 0s && late_duration_ > get_takeover_threshold() &&
       context_.state.get_durable_index() >= required_durable_index_) {

@@ -14,9 +14,9 @@ namespace quorumfs::raft {
 
 // Runs on each voter that follows a leader, and decides on a takeover.
 //
-// It sends nothing while *timely* appends arrive, whose round trip is about that of the other
-// voters. Otherwise it pings the leader and, if that stays unanswered, the other voters. The ping
-// is *late* if a quorum answers before the leader does. So neither a slow network nor a slow
+// It does not ping the leader while *timely* appends arrive, whose round trip is about that of the
+// other voters. Otherwise it pings the leader and, if that stays unanswered, the other voters. The
+// ping is *late* if a quorum answers before the leader does. So neither a slow network nor a slow
 // follower causes late pings. The sequence of a ping is its send time.
 class LeaderMonitor {
  public:
@@ -47,6 +47,10 @@ class LeaderMonitor {
 
   // Returns true if `request` is timely.
   bool record_round_trip(const Message& request);
+  // Ends a window of kComparisonWindow, and may start the round of the peers for the next one.
+  void compare_min_round_trips();
+  // If true, no append is timely and the pings have no margin.
+  bool has_lasting_delay() const;
   // By how much the leader's round trip may exceed two of the peers'.
   Duration get_margin(bool is_loaded) const;
   int get_time_factor() const;
@@ -85,6 +89,13 @@ class LeaderMonitor {
   DecayingDuration peer_round_trip_;
   TimePoint peer_round_time_;
   bool is_peer_round_open_ = false;
+
+  // Of the current window. A queue raises the leader's mean round trip, but rarely its shortest.
+  TimePoint window_end_time_;
+  std::optional<Duration> min_leader_round_trip_;
+  std::optional<Duration> min_peer_round_trip_;
+  // The consecutive windows in which the first was much longer than the second.
+  int slow_window_count_ = 0;
 
   // The send times of the leader's pings that are neither answered nor late.
   std::deque<TimePoint> ping_times_;

@@ -205,8 +205,19 @@ TEST_P(SlowLeaderTest, SlightlySlowLeaderOnASlowNetworkIsReplaced) {
   const NodeId leader_id = group.find_leader();
   group.get_host(leader_id).set_network_delay(28ms);
   group.insert_keys(300);
-  check_known_issue(group.find_leader() != leader_id,
-                    "a leader with twice the round trip keeps leading; node_id", leader_id);
+  EXPECT_NE(group.find_leader(), leader_id);
+  EXPECT_EQ(group.count_elections(20s), 0);
+}
+
+TEST_P(SlowLeaderTest, LastingDelayOfAllNodesOrOfThreeLinksCausesNoElection) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id)
+    group.slow_down_node(node_id, "net:10");
+  EXPECT_EQ(group.count_elections(15s), 0);
+  for (const NodeId follower_id : group.get_followers() | std::views::drop(5))
+    group.get_host(group.find_leader()).set_link_delay(group.get_host(follower_id), 20ms);
+  EXPECT_EQ(group.count_elections(15s), 0);
 }
 
 TEST_P(SlowLeaderTest, SlowFollowerCausesNoElection) {
