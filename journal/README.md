@@ -154,6 +154,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A plain AIO write to a growing file can be refused (not fixed)](bugs/aio-overwrite-refused.md)
 - [Anomalies of old load runs (not reproduced)](bugs/anomalies-of-old-load-runs.md)
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
+- [`stat` returned an old mode after the ctime had decreased](bugs/attributes-ordered-by-ctime.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
 - [Backfill stored nothing over a slow link](bugs/backfill-floods-slow-link.md)
@@ -161,14 +162,17 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`backfill wait` checked only a sample of the fragment files](bugs/backfill-wait-samples-files.md)
 - [A lasting backlog of requests delays backfill beyond 10 minutes](bugs/backlog-delays-backfill.md)
 - [A backup after `admin recover` lost its data with an earlier one](bugs/backup-after-recovery.md)
+- [A backup during a discard was reported as damaged](bugs/backup-during-discard.md)
 - [Backups failed with 256 partitions on 9 nodes](bugs/backup-fails-with-many-partitions.md)
 - [A backup had a frame's marker but not its contents](bugs/backup-is-not-one-instant.md)
 - [A backup retained later data in added partitions](bugs/backup-retains-added-partitions.md)
 - [One bad sector at a restart failed a whole disk](bugs/bad-sector-fails-disk.md)
 - [Locks on mapped files failed on a bind mount](bugs/bind-mount-locks.md)
 - [A bind-mounted file with a second name was not retained](bugs/bind-mounted-hard-link-unclaimed.md)
+- [A write waited behind a truncation if the file's opener had ended](bugs/blocked-write-after-opener-exit.md)
 - [A bootstrap that had failed on a bad disk could not be repeated](bugs/bootstrap-not-repeatable.md)
 - [`rm -r '[a,b]'` deleted `a` and `b`](bugs/bracket-arguments.md)
+- [Writes give `ENOSPC` although `df` shows space](bugs/brief-enospc.md)
 - [One broken link stopped backfill](bugs/broken-link-stops-backfill.md)
 - [On a slow link, close dropped buffered frames that unbuffered writes stored](bugs/buffered-frames-on-slow-link.md)
 - [Some synchronous writes were buffered and then lost](bugs/buffered-synchronous-writes.md)
@@ -189,6 +193,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Two backups to one path both succeeded](bugs/concurrent-backups-replaced-file.md)
 - [Most of a burst of directory moves failed](bugs/concurrent-directory-moves.md)
 - [Concurrent flushes made RocksDB delay writes](bugs/concurrent-flushes-stall-writes.md)
+- [Concurrent renders of one frame rarely gave `ESTALE`](bugs/concurrent-renders-give-estale.md)
 - [Concurrent opens of a moved file failed](bugs/contended-transactions.md)
 - [The controller's recovery discarded paused members](bugs/controller-recovery-discarded-paused-members.md)
 - [A repeated conversion changed another volume's snapshot](bugs/conversion-changed-a-snapshot.md)
@@ -215,6 +220,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [On slow disks, each election wastes several terms](bugs/elections-on-slow-disks.md)
 - [Restores took an empty path as the root](bugs/empty-path-meant-root.md)
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
+- [One short pause stalled a mount with many open files](bugs/expiry-of-many-watches.md)
 - [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
 - [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
 - [A failed AIO write truncated other clients' appends](bugs/failed-aio-truncation.md)
@@ -234,6 +240,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A former owner could change the mode, and some changes kept a setuid bit](bugs/former-owner-changes-mode.md)
 - [A step of the wall clock froze a file under its writer](bugs/freeze-after-clock-step.md)
 - [Files froze under a writer, or after its death](bugs/freeze-under-a-writer.md)
+- [`write-once -r on` froze a file under its writer](bugs/freeze-under-earlier-writer.md)
 - [Frozen files through the gateways](bugs/frozen-files-through-gateways.md)
 - [`fsck` reported no problem for unreadable files during a cleanup](bugs/fsck-misses-unreadable-files.md)
 - [`fsck` reported a freed segment as lost data of a backup](bugs/fsck-reports-freed-segment.md)
@@ -245,11 +252,13 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Three hung disks with full queues make clients refuse every write](bugs/full-disk-queues-refuse-writes.md)
 - [A full log pipe hung a mount or node](bugs/full-log-pipe.md)
 - [One full file system stopped a partition, backups and restores](bugs/full-voter.md)
+- [Garbage counted as free on a file system without holes](bugs/garbage-counted-as-free-without-holes.md)
 - [`gc run` fails while leaders keep changing](bugs/gc-run-fails-under-load.md)
 - [`gc run` did not end while leaders changed](bugs/gc-run-without-end.md)
 - [`get -r` failed without privileges](bugs/get-failed-without-privileges.md)
 - [`get -r` cut files at an old size](bugs/get-stale-size.md)
 - [`get` truncated its destination first](bugs/get-truncates-destination.md)
+- [After a restore, the handles of a frame that was rendered again were stale](bugs/handle-of-frame-after-restore.md)
 - [On a hard mount, a creation with O_RDWR gave ETIMEDOUT](bugs/hard-creation-times-out.md)
 - [`cluster init` misread fields of the host list](bugs/host-list-fields-misread.md)
 - [A test of the host resolver hangs](bugs/host-resolver-test-hangs.md)
@@ -274,6 +283,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A write that is too large for its link fails later writes (open)](bugs/large-write-on-slow-link.md)
 - [A delayed deletion could remove a shard after a restore](bugs/late-deletion-after-restore.md)
 - [A disk that was absent at one start left duplicate fragments](bugs/late-disk-keeps-duplicates.md)
+- [On a slow link, copies missed acknowledged appends](bugs/late-heartbeats-renew-lease.md)
+- [A large write on a mount exceeds 2 s (open)](bugs/late-large-write.md)
 - [A rename that timed out applied later](bugs/late-rename.md)
 - [A write that timed out applied after a truncation](bugs/late-write.md)
 - [Frequent changes of leader kept the lock of a dead mount](bugs/leader-changes-keep-locks.md)
@@ -301,6 +312,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [One long retention applied to all later backups](bugs/long-retention-never-ends.md)
 - [A loss of committed entries was not reported after 256 terms](bugs/loss-unreported-after-256-terms.md)
 - [After the procedure for lost committed changes, new files have wrong contents](bugs/lost-changes-reuse-ids.md)
+- [A lock holder that starts a new session is not fenced (not fixed)](bugs/lost-lock-after-setsid.md)
 - [A former lock holder renamed, deleted and overwrote files](bugs/lost-lock-allows-changes.md)
 - [A former lock holder wrote through another mount or the library](bugs/lost-lock-on-other-clients.md)
 - [`maintenance start` succeeded while other nodes were down](bugs/maintenance-start-skips-checks.md)
@@ -311,6 +323,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A store to a mapping undid another mount's write, although both used locks](bugs/mappings-under-locks.md)
 - [Metadata filled the disks of all voters at once](bugs/metadata-fills-its-disks.md)
 - [Nothing scrubbed the store of the replicas](bugs/metadata-store-not-scrubbed.md)
+- [A mirror deleted files that the source still had](bugs/mirror-deleted-files-to-make-space.md)
 - [The loss of the source left a mirror's directory with neither version of a file](bugs/mirror-destroys-last-copy.md)
 - [A mirror deleted the files of a volume in its target](bugs/mirror-emptied-nested-target.md)
 - [A mirror to a directory on a mount emptied a nested volume](bugs/mirror-empties-volume-on-mount.md)
@@ -326,9 +339,12 @@ The cause of each fault, its fix, and the rejected fixes.
 - [msync replaced another mount's appends with zeros](bugs/msync-zeroes-append.md)
 - [A new leader forgot that space was low](bugs/new-leader-forgets-low-space.md)
 - [A new leader probes each open segment again, with a request per fragment](bugs/new-leader-probes-twice.md)
+- [A new leader's scans delay the writes that its predecessor left undecided](bugs/new-leader-scans-delay-writes.md)
 - [Three statements about NFS were untrue](bugs/nfs-documented-behaviour.md)
 - [The failover of an NFS gateway lost locks and ended listings](bugs/nfs-failover.md)
 - [The NFS gateway admitted users whom an ACL or a snapshot's ancestors refuse](bugs/nfs-gateway-ignored-acls.md)
+- [A workstation's locks were released before their reclaim](bugs/nfs-locks-released-before-reclaim.md)
+- [Over NFS, a user could link another user's private file](bugs/nfs-unprotected-hard-links.md)
 - [Three faults of an NFS gateway's one process](bugs/nfs-workstations-shared-one-process.md)
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
 - [`node --check` accepted what the start refused](bugs/node-check.md)
@@ -350,8 +366,10 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)
 - [An io_uring write was taken for the next part of an append](bugs/overwrite-taken-for-part-of-append.md)
 - [The installation did not apply the `net.core` settings](bugs/package-socket-buffers.md)
+- [A cluster without a reserve frees nothing of packed files](bugs/packed-garbage-without-reserve.md)
 - [Two mounts that appended to a buffered file and mapped it waited for each other](bugs/page-read-beside-buffered-write.md)
 - [Page writes landed after an open with O_TRUNC](bugs/page-writes-after-truncating-open.md)
+- [The restart of a mount fenced the holders of its valid locks](bugs/parked-mount-fences-holders.md)
 - [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
@@ -362,6 +380,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A `put` with an unknown outcome can have replaced the old file](bugs/put-unknown-rename.md)
 - [Python applied writes twice](bugs/python-repeated-writes.md)
 - [Threads that shared a Python file overwrote each other](bugs/python-shared-position.md)
+- [Queued appends exceed the deadline, because the mount underestimates their age](bugs/queued-appends-lose-their-age.md)
 - [Concurrent appends to one file miss the deadline](bugs/queued-appends.md)
 - [A rack kept up to five fragments of a segment](bugs/rack-imbalance.md)
 - [Nothing scrubbed the journal of the replicas](bugs/raft-journal-not-scrubbed.md)
@@ -371,6 +390,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Reads fail just after a lossy recovery (open)](bugs/read-fails-after-recovery.md)
 - [`read` into a shared mapping lost pages](bugs/read-into-mapping.md)
 - [Overwrites starved reads](bugs/read-starved-by-overwrites.md)
+- [In an outage, a reader discarded the stores of another descriptor's mapping](bugs/reader-discards-stores.md)
 - [`pickle.load` failed above 64 MiB](bugs/readinto-was-short.md)
 - [Ordinary reads were refused beside another thread's io_uring](bugs/reads-refused-beside-a-ring.md)
 - [Reads failed with one hung disk or two paused nodes](bugs/reads-with-stalled-disks.md)
@@ -404,10 +424,12 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A removed node rejoined after `admin recover controller`](bugs/removed-node-rejoins.md)
 - [A removed FIFO, directory or symlink gave `ESTALE`](bugs/removed-special-file-estale.md)
 - [A rename of a file gave its directory a second kernel inode](bugs/rename-detaches-directory.md)
+- [On slow disks, the rename of an open file between partitions fails (not fixed)](bugs/rename-of-open-file-on-slow-disks.md)
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
 - [Repair stalled on a full cluster of unequal nodes](bugs/repair-stalls-on-unequal-nodes.md)
 - [A repeated release undid a later hold](bugs/repeated-release-undid-hold.md)
+- [`syncfs` failed for as long as a file with dropped writes was open](bugs/repeated-syncfs-error.md)
 - [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
 - [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
 - [A replica was deleted by a map that had been replaced](bugs/replica-deleted-by-replaced-map.md)
@@ -421,11 +443,14 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Open descriptors returned pages that a restore had undone](bugs/restore-serves-cached-pages.md)
 - [One voter acknowledged writes after a restore or recovery](bugs/restore-serves-with-one-voter.md)
 - [`admin restore` filled the metadata disks](bugs/restore-without-space.md)
+- [`snapshot restore --resume` overwrote a tree that was not its partial copy](bugs/resume-overwrote-another-tree.md)
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
+- [`credential revoke` never succeeded while a node's first disk had failed](bugs/revocation-with-failed-disk.md)
 - [A revoked mount could not load a new key](bugs/revoked-mount-refused-takeover.md)
 - [Merging and compaction took space that they could not give back](bugs/rewrites-fill-the-cluster.md)
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
+- [A quick rolling restart refuses writes although only one node is down](bugs/rolling-restart-refuses-writes.md)
 - [Route checks keep overloaded leaders overloaded](bugs/route-checks-sustain-an-overload.md)
 - [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
 - [A scrub pass repaired only the first unreadable region of a fragment](bugs/scrub-stops-at-first-bad-sector.md)
@@ -433,6 +458,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`status` reported 0 B missing for sealed data on failed nodes](bugs/sealed-data-on-failed-nodes-not-reported.md)
 - [A second signal killed a node that was exiting](bugs/second-signal-kills-exiting-node.md)
 - [A node could start only once on a full file system](bugs/second-start-on-full-disk.md)
+- [Two mounts locked the end of one file](bugs/seek-end-lock-at-old-size.md)
 - [A client kept a segment on a hung disk](bugs/segment-on-hung-disk.md)
 - [`sendfile` returned old bytes from a dirty page](bugs/sendfile-of-dirty-pages.md)
 - [`setxattr` by path gave `ESTALE` while the file was being replaced](bugs/setxattr-during-replacement.md)
@@ -442,6 +468,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [SIGTERM failed the lock calls on mapped files](bugs/sigterm-during-mapped-locks.md)
 - [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
 - [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
+- [A slightly slow leader is never replaced](bugs/slightly-slow-leader.md)
 - [Backfill of a large file onto a slow disk exceeded 10 minutes](bugs/slow-disk-exceeds-backfill-deadline.md)
 - [A slow disk beside a hung one stays locked after the node's stop](bugs/slow-disk-stays-locked.md)
 - [Three slow disks failed most writes](bugs/slow-disks-fail-writes.md)
@@ -452,6 +479,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
 - [`.snapshots` exposed files that were never readable](bugs/snapshot-exposes-private-files.md)
 - [A snapshot gave a moved directory its old parent](bugs/snapshot-kept-old-parent.md)
+- [A copy of a snapshot split a hard link](bugs/snapshot-splits-hard-link.md)
 - [A recovery deleted a volume's snapshots](bugs/snapshots-deleted-after-recovery.md)
 - [Sockets to the wrong node were kept](bugs/sockets-to-wrong-node.md)
 - [copy_file_range between two mounts copied overwritten bytes](bugs/stale-copy-between-mounts.md)
@@ -486,16 +514,21 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The test packages did not install on a new machine](bugs/test-packages-conflict.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)
 - [A mount or node exits when it cannot create a thread (open for nodes)](bugs/thread-limit.md)
+- [A write to twelve nodes with three in one rack does not survive that rack](bugs/three-of-twelve-in-one-rack.md)
 - [One name's timeout failed other calls in its directory](bugs/timeout-fails-other-names.md)
 - [The timer deleted the files of retained backups](bugs/timer-deleted-needed-backups.md)
+- [An unnamed file gives `EXDEV` after the conversion of its directory](bugs/tmpfile-exdev-after-conversion.md)
 - [`get` and `cluster init` could leave an empty file after a power loss](bugs/tools-rename-without-sync.md)
 - [Calls that the kernel splits were torn, or failed after applying a part](bugs/torn-large-writes.md)
 - [`sendfile` to a socket sends part of a write](bugs/torn-sendfile.md)
 - [The libraries ignored a trailing slash, and took an empty path for the root](bugs/trailing-slash.md)
 - [`admin restore` accepted the worst truncated backups](bugs/truncated-backups-accepted.md)
 - [Draining a truncated majority spreads the truncated copy](bugs/truncated-majority.md)
+- [An open with `O_TRUNC` and without `O_CREAT` gave `ESTALE` beside a cleanup](bugs/truncating-open-beside-cleanup.md)
 - [A truncating open of a frozen file made its change in a lookup, and then again](bugs/truncating-open-of-frozen-file.md)
+- [A descriptor with `O_TRUNC` read the contents of a replaced file](bugs/truncating-open-reads-replaced-file.md)
 - [With `attribute_timeout_ms`, truncating opens gave `ESTALE` during replacements](bugs/truncating-open-with-cached-entries.md)
+- [A truncating open emptied a frame that a bind mount covered](bugs/truncation-under-a-new-mount.md)
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A replica copy restarts, and one query could stall a partition](bugs/unbounded-replica-work.md)
@@ -504,6 +537,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test expected `ESTALE` for a commit that a restore had overtaken](bugs/unknown-append-across-restore.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
+- [`unpublish` left an empty listing for a process that had entered before `publish`](bugs/unpublished-empty-listing.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
 - [A creation gave `EIO` and was applied; a `chmod` succeeded and was not](bugs/untrue-create-and-chmod-results.md)
@@ -514,8 +548,11 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`backfill wait` ignored the data of backups](bugs/wait-skips-backup-data.md)
 - [A conversion skipped the tree of an unfinished `unpublish`](bugs/walk-took-refusal-for-removal.md)
 - [The watchdog kept the mount busy after a takeover](bugs/watchdog-kept-mount-busy.md)
+- [`access(W_OK)` succeeds in a snapshot](bugs/writable-access-in-snapshot.md)
 - [`status` showed writable space while writes gave `no_space`](bugs/writable-space-too-early.md)
 - [In an outage, a write waited behind a page fault or an attribute change](bugs/write-behind-kernel-lock.md)
+- [A write from a mapping hung until the end of an outage](bugs/write-from-dropped-page.md)
+- [In an outage of 3 s, a write killed the reader of a mapped page](bugs/write-kills-mapping-reader.md)
 - [The default write depended on lease recovery](bugs/write-lease-default.md)
 - [Writes kept set-id bits](bugs/writes-kept-set-id-bits.md)
 - [Wrong shards stayed in backups and after unverified rebuilds](bugs/wrong-shards-not-corrected.md)

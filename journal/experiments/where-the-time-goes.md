@@ -139,7 +139,7 @@ The tool starts local clusters, with a tenth of the studio's nodes, clients and 
 `night_roofline` is the *floor program* of [the fleet runs](full-size-night.md), with journals of 32 MiB. It is not part of this repository, and the tool runs without it.
 It has the night's sizes and both durable rounds, but no coding, encryption, files or reads.
 
-The run took 237 s and about 22 GB. The sampler takes 0.1 CPU, and perf ran in all phases of both programs. Each ramp's last step and all other phases were read back.
+The run took 237 s and about 22 GB. An unrelated small cluster on tmpfs, left running by mistake, took about 0.3 CPU throughout. The sampler takes 0.1 CPU, and perf ran in all phases of both programs. Each ramp's last step and all other phases were read back.
 
 The client processes share one session, which this kernel schedules as one group, with the weight of one node. That raises their wait for a CPU.
 In three smaller pairs of runs (4 saturated CPUs, 14 nodes, tmpfs), a session for each lowered that wait from 55-59% to 38-40%, but raised the write p50 from 8 to 15-16 ms. Latencies near saturation therefore depend on such details by a factor of two.

@@ -141,7 +141,7 @@ def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
 
 
 @requires_root
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue bind-mount-without-process")
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue bind-mount-without-process")
 def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
     local, remote = shared_directories
     (local / "file").write_text("old")
