@@ -15,4 +15,4 @@
 
 **Cost.** Readers fetch the file's extents again after such a change.
 
-**Test.** `test_stat_returns_the_latest_mode_while_the_ctime_decreases`.
+**Tests.** `ChangeThatLowersTheCtimeRaisesTheVersionFromFeatureVersion3`, and `test_stat_returns_the_latest_mode_while_the_ctime_decreases`. The latter is a race, which did not show on 2 cores.

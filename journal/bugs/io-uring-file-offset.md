@@ -43,7 +43,7 @@ A model testing the fix found that large writes with `O_DIRECT` were refused too
 The last three run after their entry is consumed, so reading ahead for them would be one of the two wrong versions above.
 
 **A wrong third version.** It recognized the polling thread by its name, and read ahead for it as for a submitting thread. A model testing it showed that this thread also runs linked entries that it has consumed.
-A linked write of 2 MiB then stored the second MiB of a later entry with the same first MiB, even of another file. The change was reverted, and all four stay refused.
+A linked write of 2 MiB then stored the second MiB of a later entry with the same first MiB, even of another file. The change was reverted, and all four stay refused. `test_linked_write_of_a_polling_thread_does_not_store_a_later_entry` fails with that version.
 
 With `IORING_SETUP_SQPOLL` and offset -1, reads and writes of 4 KiB and 4 MiB gave no wrong result, with or without `O_DIRECT` and registered files. With `-o async_dio`, each of those that ran was refused.
 

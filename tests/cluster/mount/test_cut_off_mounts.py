@@ -206,6 +206,7 @@ def inflate_many_sizes(mount):
     with open_empty_files(mount.path.parent) as descriptors, mount.drop_packets():
         write_until_acknowledged(mount.writer, b"data")
         is_inflated = all(map(read_kernel_size, descriptors[::100]))
+        wait_until(lambda: all(map(read_kernel_size, descriptors)))
     check_known_issue(is_inflated, "the leader has stopped waiting before the last inflation")
 
 

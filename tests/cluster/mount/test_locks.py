@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, start_process,
@@ -172,7 +173,34 @@ def test_lock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths, 
         query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
         conflict = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))
         assert conflict[2:4] == (size + 20, 10)
-        # An unlock needs no query, so it uses the size at the grant.
-        os.ftruncate(second, size + 100)
         fcntl.lockf(first, fcntl.LOCK_UN, -10, 30, os.SEEK_END)
         fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue unlock-at-old-size")
+def test_unlock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths):
+    with open_descriptor(paths[0], os.O_WRONLY) as first, \
+            open_descriptor(paths[1], os.O_WRONLY) as second:
+        fcntl.lockf(first, fcntl.LOCK_EX)
+        os.ftruncate(second, 100)
+        fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        length = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))[3]
+    assert length in (1, 100)
+    check_known_issue(length == 100, "the unlock began at the size of the grant")
+
+
+def test_unlock_relative_to_the_end_is_completed_after_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1])
+    with open_descriptor(cluster.mounts[0] / "log", os.O_WRONLY | os.O_CREAT) as first, \
+            open_descriptor(cluster.mounts[1] / "log", os.O_WRONLY) as second:
+        fcntl.lockf(first, fcntl.LOCK_EX, 0, 0, os.SEEK_END)
+        cluster.pause_nodes(range(14))
+        try:
+            with expect_errno(errno.ETIMEDOUT):
+                fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        finally:
+            cluster.resume_nodes(range(14))
+        query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        wait_until(lambda: struct.unpack(
+            FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))[0] == fcntl.F_UNLCK)

@@ -25,8 +25,10 @@ def test_changes_are_visible_while_many_sizes_are_restored(start_cluster):
         with pause_mount(process_id):
             wait_until(lambda: all(map(read_kernel_size, descriptors)))
         deadline = time.monotonic() + 120
-        while any(map(read_kernel_size, descriptors)):
+        is_restored = False
+        while not is_restored:
             assert time.monotonic() < deadline
             write_until_acknowledged(writer, b"x" * (size := os.fstat(writer).st_size + 1))
             assert read_kernel_size(reader) >= size
             assert os.lseek(reader, 0, os.SEEK_END) == size
+            is_restored = not any(map(read_kernel_size, descriptors))

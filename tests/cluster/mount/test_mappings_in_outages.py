@@ -14,7 +14,7 @@ from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import join_processes, open_descriptor, start_process
 from test_blocked_writes import MAX_WRITE_SECONDS
-from test_cut_off_mounts import read_kernel_size
+from test_cut_off_mounts import SETTINGS, read_kernel_size
 from test_mapping_limits import wait_for_request
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
@@ -92,7 +92,8 @@ def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster):
         buffer = (ctypes.c_char * 3).from_buffer(mapping)
         return system_calls.run_aio(system_calls.IOCB_CMD_PREAD, source, [(buffer, 0, 0)])
 
-    cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
+    # The longer lease lets the read pin the page before the expiry.
+    cluster = start_cluster(node_count=NODE_COUNT, settings=SETTINGS, arguments=["--partitions", 1])
     (source_path := cluster.mounts[0] / "source").write_bytes(b"new")
     (path := cluster.mounts[0] / "target").write_bytes(b"old")
     with map_file(path) as (_, mapping), open_descriptor(source_path, os.O_RDONLY) as source, \

@@ -4,17 +4,19 @@ import ctypes
 import errno
 import os
 import struct
+import time
 
 import pytest
 
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
+from local_cluster import wait_until
 from mount_support import expect_errno, join_processes, open_descriptor, start_process
 from test_system_calls import requires_io_uring
 
 MIB = 1 << 20
 IORING_OP_WRITEV, IORING_OP_WRITE = 2, 23
-IORING_SETUP_SQPOLL, IOSQE_ASYNC = 2, 16
+IORING_SETUP_SQPOLL, IOSQE_IO_LINK, IOSQE_ASYNC = 2, 4, 16
 
 pytestmark = [requires_io_uring, pytest.mark.skipif(
     not system_calls.has_waiting_asynchronous_io(), reason="the mount needs FUSE_ASYNC_DIO")]
@@ -172,3 +174,32 @@ def test_large_direct_write_of_a_kernel_thread_is_stored(
     join_processes(start_process(write_file))
     check_known_issue(path.stat().st_size > 0, "a worker's entry cannot be identified")
     assert path.read_bytes() == data
+
+
+def test_linked_write_of_a_polling_thread_does_not_store_a_later_entry(start_cluster):
+    def append_blocks():
+        ring = system_calls._Ring(8, IORING_SETUP_SQPOLL)
+        buffers = [ctypes.create_string_buffer(data, len(data)) for data in (b"header", *blocks)]
+        flags = os.O_WRONLY | os.O_CREAT | os.O_DIRECT | os.O_APPEND
+        with open_descriptor(path.with_name("header"), flags) as header, \
+                open_descriptor(path, flags) as log:
+            entries = [struct.pack("BB2xiqQI36x", IORING_OP_WRITE, entry_flags, descriptor, 0,
+                                   ctypes.addressof(buffer), len(buffer))
+                       for entry_flags, descriptor, buffer
+                       in zip((IOSQE_IO_LINK, 0, 0), (header, log, log), buffers)]
+            # A chain must be submitted at once.
+            ring._entries[:64], ring._request_count = entries[0], 1
+            ring.submit_entry(entries[1])
+            time.sleep(0.05)
+            ring.submit_entry(entries[2])
+            wait_until(ring.has_completion)
+
+    cluster = start_cluster(node_count=14)
+    path, blocks = cluster.mounts[0] / "log", [bytes(MIB) + byte * MIB for byte in (b"A", b"B")]
+    # The last entry is queued during the write of the header.
+    for index in range(14):
+        cluster.run_command("fault", index, "--disk-delay-ms", 100)
+    join_processes(start_process(append_blocks))
+    data = path.read_bytes()
+    is_expected = data in (b"", *blocks, blocks[0] + blocks[1], blocks[1] + blocks[0])
+    assert is_expected, f"A: {data.count(b'A')} bytes, B: {data.count(b'B')} bytes"

@@ -148,6 +148,19 @@ TEST_F(FileTest, SetAttributesFailsIfTheRequiredOwnerOrGroupDiffers) {
   EXPECT_EQ(mutate_inode(request).mode(), S_IFREG | 06777);
 }
 
+TEST_F(FileTest, ChangeThatLowersTheCtimeRaisesTheVersionFromFeatureVersion3) {
+  const auto change_mode = [&](int64_t clock_step_ns) {
+    time_ns += clock_step_ns;
+    return mutate_inode(make_chmod(file.inode_id(), 0600)).version();
+  };
+  EXPECT_EQ(change_mode(-100), file.version());
+  proto::PartitionCommand finalization;
+  finalization.set_raise_format_version(kCorrectionsFeature.version);
+  get_value(apply(finalization));
+  EXPECT_EQ(change_mode(100), file.version());
+  EXPECT_EQ(change_mode(-100), file.version() + 1);
+}
+
 TEST_F(FileTest, AllocateExtendsTheFileOrPunchesAHole) {
   get_value(mutate(make_append(file, make_extent(100))));
   proto::MutationRequest request;
