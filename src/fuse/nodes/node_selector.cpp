@@ -179,24 +179,14 @@ void NodeSelector::record_rename_source(pid_t thread_id, EntryKey source) {
   move.reset();
 }
 
-std::optional<std::string> NodeSelector::find_repeated_name(pid_t thread_id,
-                                                            const std::string& path_name,
-                                                            TimePoint now) {
-  ThreadState& thread = update_thread(thread_id, now);
-  std::optional<std::string> name = std::exchange(thread.repeated_name, std::nullopt);
-  if (std::exchange(thread.repeated_path_name, std::nullopt) == path_name) return name;
-  thread.repeated_path_name = path_name;
-  return std::nullopt;
+void NodeSelector::record_change_lookup(pid_t thread_id, std::optional<ChangeLookup> lookup,
+                                        TimePoint now) {
+  update_thread(thread_id, now).change_lookup = std::move(lookup);
 }
 
-void NodeSelector::record_name(pid_t thread_id, const std::string& name, TimePoint now) {
-  ThreadState& thread = update_thread(thread_id, now);
-  if (thread.repeated_path_name) thread.repeated_name = name;
-}
-
-EntryKey NodeSelector::get_last_entry(pid_t thread_id) const {
-  const auto thread = threads_.find(thread_id);
-  return thread == threads_.end() ? EntryKey() : thread->second.lookups[0].entry;
+std::optional<NodeSelector::ChangeLookup> NodeSelector::take_change_lookup(pid_t thread_id,
+                                                                           TimePoint now) {
+  return std::exchange(update_thread(thread_id, now).change_lookup, std::nullopt);
 }
 
 void NodeSelector::record_rename(EntryKey source, EntryKey target, TimePoint now) {

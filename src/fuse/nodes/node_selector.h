@@ -76,14 +76,18 @@ class NodeSelector {
   void record_rename(EntryKey source, EntryKey target, TimePoint now);
   // Returns the node that the thread has just found at `entry`, or null.
   std::shared_ptr<MountNode> find_last_node(pid_t thread_id, EntryKey entry) const;
-  // A symbolic link hides the name of a call's file. The first call of this with `path_name`, the
-  // last component of the call's path, returns nothing, and the kernel must then repeat the call.
-  // The second returns the name that the repetition has looked up, if it has made a lookup.
-  std::optional<std::string> find_repeated_name(pid_t thread_id, const std::string& path_name,
-                                                TimePoint now);
-  void record_name(pid_t thread_id, const std::string& name, TimePoint now);
-  // Returns the entry of the thread's last successful lookup.
-  EntryKey get_last_entry(pid_t thread_id) const;
+  // The lookup of a file by a call that changes it.
+  struct ChangeLookup {
+    SystemCall call;
+    // The call's argument. Its last component can be a symbolic link to `name`.
+    std::string path;
+    std::string name;
+    EntryKey entry;
+    fuse_ino_t node_id = 0;
+  };
+  // Call it for each successful lookup, with nullopt for those of other calls.
+  void record_change_lookup(pid_t thread_id, std::optional<ChangeLookup> lookup, TimePoint now);
+  std::optional<ChangeLookup> take_change_lookup(pid_t thread_id, TimePoint now);
   auto get_state_fields() { return std::tie(threads_); }
 
  private:
@@ -105,7 +109,7 @@ class NodeSelector {
   struct ThreadState {
     auto get_state_fields() {
       return std::tie(lookups, has_reported_other_name, offered_move, results, private_node_id,
-                      repeated_removal, update_time, repeated_path_name, repeated_name);
+                      repeated_removal, update_time);
     }
 
     // The latest is first. The kernel can look up a rename's target twice.
@@ -117,9 +121,7 @@ class NodeSelector {
     fuse_ino_t private_node_id = 0;
     std::optional<RepeatedRemoval> repeated_removal;
     TimePoint update_time;
-    // See find_repeated_name().
-    std::optional<std::string> repeated_path_name;
-    std::optional<std::string> repeated_name;
+    std::optional<ChangeLookup> change_lookup;
   };
 
   ThreadState& update_thread(pid_t thread_id, TimePoint now);

@@ -112,6 +112,19 @@ Task<bool> precedes_exclusive_creation(KernelRequest& request, fuse_ino_t parent
   co_return co_await is_lookup_of_exclusive_creation(context.caller_inspector, caller.pid);
 }
 
+// Sets only the call and its path. `call` may still be unknown. See find_resolved_name().
+Task<std::optional<NodeSelector::ChangeLookup>> read_change_lookup(KernelRequest& request,
+                                                                   const FileAttributes& file,
+                                                                   SystemCall call) {
+  if (file.is_directory() || file.is_immutable) co_return std::nullopt;
+  CallerInspector& inspector = request.get_context().caller_inspector;
+  if (call.number == SystemCall::kUnknown)
+    call = co_await inspector.read_system_call(request.get_caller().pid);
+  std::string path = co_await read_changed_path(inspector, call);
+  if (path.empty()) co_return std::nullopt;
+  co_return NodeSelector::ChangeLookup{.call = call, .path = std::move(path)};
+}
+
 KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, std::string name) {
   MountContext& context = request.get_context();
   TimePoint request_time = context.get_time();
@@ -156,6 +169,8 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   SystemCall call;
   if (context.get_time() - request_time >= kMinRequestDuration)
     call = co_await read_reusing_call(request, attributes);
+  std::optional<NodeSelector::ChangeLookup> change_lookup =
+      co_await read_change_lookup(request, attributes, call);
   if (node && node->dentry.link_removal) {
     QFS_CO_RETURN_IF_ERROR(co_await restore_link_count(request, node, {parent, name}));
     co_await wait_for_link_removal(context, node);
@@ -176,8 +191,14 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
       make_entry_parameters(context, selection, attributes, request_time);
   context.node_selector.record_found_entry(request.get_caller().pid, {parent, name}, entry.ino,
                                            context.get_time());
-  context.node_selector.record_name(request.get_caller().pid, name, context.get_time());
   node = context.nodes.get_node(entry.ino);
+  if (change_lookup) {
+    change_lookup->name = name;
+    change_lookup->entry = {parent, name};
+    change_lookup->node_id = node->node_id;
+  }
+  context.node_selector.record_change_lookup(request.get_caller().pid, std::move(change_lookup),
+                                             context.get_time());
   node->dentry.recent_lookup.reset();
   remember_lookup(*node, call, context.get_time());
   co_return send_entry(request, entry);

@@ -14,17 +14,16 @@ Failure make_replacement_error() {
 Task<Result<std::string>> find_resolved_name(KernelRequest& request, const MountNode& node) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
-  const EntryKey entry = context.node_selector.get_last_entry(thread_id);
-  // The kernel can have cached the attributes of another directory.
-  if (S_ISDIR(node.mode) || entry != node.dentry.key) co_return make_replacement_error();
+  const auto lookup = context.node_selector.take_change_lookup(thread_id, context.get_time());
+  if (!lookup || lookup->node_id != node.node_id || lookup->entry != node.dentry.key)
+    co_return make_replacement_error();
+  // A bind mount or a path in /proc reaches the node without a lookup.
   const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
-  const std::string path_name = co_await read_last_component(context.caller_inspector, call);
-  if (entry == EntryKey(entry.parent_id, path_name)) co_return path_name;
-  if (path_name.empty()) co_return make_replacement_error();
-  const std::optional<std::string> name =
-      context.node_selector.find_repeated_name(thread_id, path_name, context.get_time());
-  if (name && entry == EntryKey(entry.parent_id, *name)) co_return *name;
-  co_return make_replacement_error();
+  if (call != lookup->call ||
+      co_await read_changed_path(context.caller_inspector, call) != lookup->path) {
+    co_return make_replacement_error();
+  }
+  co_return lookup->name;
 }
 
 Task<Result<FileHandle>> find_replacement(MountContext& context, const MountNode& node,

@@ -5,6 +5,9 @@ import errno
 import os
 import time
 
+import pytest
+
+from mount_support import expect_errno, open_descriptor
 from mount_variants import repeat_in_background
 
 
@@ -29,3 +32,27 @@ def test_change_by_path_of_a_replaced_file_succeeds(shared_directories):
                     except OSError as error:
                         error_counts[call_name, name, errno.errorcode[error.errno]] += 1
     assert not error_counts, f"round_count={round_count}"
+
+
+@pytest.mark.parametrize("has_equal_name", [False, True])
+@pytest.mark.parametrize("change", [
+    lambda path: os.truncate(path, 0), lambda path: os.truncate(path, 1),
+    lambda path: os.chmod(path, 0o666), lambda path: os.setxattr(path, "user.tag", b"1"),
+], ids=["truncate_to_0", "truncate_to_1", "chmod", "setxattr"])
+def test_change_through_a_descriptor_path_spares_the_replacement(
+    shared_directories, change, has_equal_name
+):
+    """Like a bind mount, such a path reaches the replaced file without a lookup."""
+    local, remote = shared_directories
+    with open_descriptor("/dev/null", os.O_RDONLY) as descriptor:
+        name = str(descriptor) if has_equal_name else "file"
+        (remote / name).write_bytes(b"old")
+        for _ in range(4):
+            with open_descriptor(local / name, os.O_RDWR) as file:
+                os.dup2(file, descriptor)
+            (remote / "next").write_bytes(b"new")
+            (remote / "next").chmod(0o644)
+            (remote / "next").rename(remote / name)
+            with expect_errno(errno.ESTALE):
+                change(f"/proc/self/fd/{descriptor}")
+            assert (remote / name).read_bytes() == b"new"

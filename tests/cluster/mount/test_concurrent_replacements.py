@@ -55,7 +55,7 @@ def test_truncating_open_gives_no_estale_beside_a_cleanup(shared_directories):
     with repeat_in_background(create_file, 2), \
             repeat_in_background(lambda: (remote / "file").unlink(missing_ok=True), 1):
         counts = count_errors(lambda: os.close(os.open(local / "file", os.O_WRONLY | os.O_TRUNC)))
-    assert set(counts) <= {"success", "ENOENT"}, counts
+    assert set(counts) <= {"success", "ENOENT"} and counts["success"] > 0, counts
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue twice-replaced-file")
@@ -101,6 +101,7 @@ def test_truncating_open_reads_nothing_during_replacements(shared_directories, i
 def test_truncating_open_has_size_0_during_replacements(shared_directories):
     counts = sample_truncating_opens(shared_directories, False,
                                      lambda descriptor: os.fstat(descriptor).st_size)
+    assert set(counts) <= {0, len(b"replaced")}, counts
     check_known_issue(set(counts) == {0}, str(counts))
 
 
