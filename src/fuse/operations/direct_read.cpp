@@ -1,6 +1,7 @@
 #include "fuse/operations/direct_read.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 namespace quorumfs {
 namespace {
@@ -16,7 +17,10 @@ Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
   } else {
     reader.call = co_await inspector.read_system_call(thread_id);
   }
-  if (!reader.call.is_synchronous_read()) context.last_asynchronous_read_time = context.get_time();
+  if (reader.call.number == SYS_io_submit || reader.call.number == SYS_io_getevents ||
+      reader.call.is_running_io_uring()) {
+    context.last_asynchronous_read_time = context.get_time();
+  }
   QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(inspector, reader.call, read));
   co_return reader;
 }
