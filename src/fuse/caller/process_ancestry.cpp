@@ -1,6 +1,8 @@
 #include "fuse/caller/process_ancestry.h"
 
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -57,6 +59,14 @@ TimePoint read_orphan_start_time(const std::vector<pid_t>& ancestry, pid_t sessi
   });
   const pid_t process_id = orphan != ancestry.end() ? *orphan : ancestry.back();
   return process_id == session_id ? TimePoint() : read_start_time(process_id);
+}
+
+// It sends no request, so it works for a mount that is paused or dead.
+bool is_on_device(pid_t process_id, uint32_t descriptor, dev_t device_number) {
+  struct statx status{};
+  return statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(),
+               AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
 }
 
 // Erases the inodes that the process has open. Returns false after an error.

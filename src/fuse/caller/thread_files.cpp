@@ -1,6 +1,5 @@
 #include "fuse/caller/thread_files.h"
 
-#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <array>
@@ -60,13 +59,6 @@ DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor) {
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", descriptor));
   return {.inode_id = parse_inode_number(parse_field(text, "\nino:")),
           .offset = parse_field(text, "pos:")};
-}
-
-bool is_on_device(pid_t process_id, uint32_t descriptor, dev_t device_number) {
-  struct statx status{};
-  return statx(AT_FDCWD, fmt::format("/proc/{}/fd/{}", process_id, descriptor).c_str(),
-               AT_STATX_DONT_SYNC, 0, &status) == 0 &&
-         makedev(status.stx_dev_major, status.stx_dev_minor) == device_number;
 }
 
 bool is_socket_descriptor(pid_t thread_id, uint32_t descriptor) {

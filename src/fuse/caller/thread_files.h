@@ -36,8 +36,6 @@ struct DescriptorState {
   uint64_t offset = 0;
 };
 DescriptorState read_descriptor_state(pid_t thread_id, uint32_t descriptor);
-// It sends no request, so it works for a mount that is paused or dead.
-bool is_on_device(pid_t process_id, uint32_t descriptor, dev_t device_number);
 bool is_socket_descriptor(pid_t thread_id, uint32_t descriptor);
 std::vector<uint32_t> list_descriptors(pid_t thread_id, std::string_view path_prefix);
 

@@ -8,7 +8,6 @@
 #include "client/lock_manager.h"
 #include "fuse/caller/caller_locks.h"
 #include "fuse/caller/request_matching.h"
-#include "fuse/caller/thread_files.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
 #include "fuse/operations/acl_operations.h"
@@ -27,9 +26,6 @@ constexpr size_t kMaxSingleSpliceBytes = 60 << 10;
 constexpr Duration kSizeUpdateTimeout = 1s;
 // For the calls that do not have the deadline of a write.
 constexpr Duration kInvalidationTimeout = 10s;
-// From the expiry of a watch. It covers a failover, and is below the deadline of a write.
-constexpr Duration kWriteBufferFaultTimeout = 1200ms;
-constexpr Duration kWriteBufferPollInterval = 50ms;
 
 Failure make_expired_watch_error() {
   return make_error(ErrorCode::kUnavailable, "no leader has confirmed the file's watch within {} s",
@@ -73,35 +69,11 @@ void record_page_read(MountContext& context, MountNode& node, uint64_t offset, u
   }
 }
 
-// The kernel reads the buffer of a write under the lock of the written file, before any request.
-// Errors: kUnavailable if `call` is such a write to this mount, and would miss its deadline.
-Task<Result<void>> check_write_from_suspended_page(MountContext& context,
-                                                   const PageAccessQueue& accesses,
-                                                   SystemCall call) {
-  if (!accesses.are_reads_suspended() ||
-      context.get_time() < accesses.get_suspension_time() + kWriteBufferFaultTimeout) {
-    co_return {};
-  }
-  const auto is_target_on_mount = [call,
-                                   device_number = context.session.get_identity().device_number] {
-    return is_on_device(call.thread_id, call.arguments[0], device_number);
-  };
-  if (!co_await context.caller_inspector.run_memory_reader(is_target_on_mount)) co_return {};
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the buffer of a write is in a file whose watch has expired");
-}
-
 // Errors: kUnavailable if the file's watch stays expired; kFileGone.
 Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNode& node,
                                             PageAccessQueue::Access& page_read, SystemCall call) {
   const PageAccessQueue& accesses = node.mapping.accesses;
-  const bool has_write_deadline = call.is_synchronous_write() && !context.options.is_hard;
-  const Duration timeout = has_write_deadline ? kWriteBufferPollInterval : kInvalidationTimeout;
-  for (const Deadline deadline = context.get_time() + kInvalidationTimeout;
-       !co_await page_read.wait_for_predecessors(context.get_time() + timeout);) {
-    if (has_write_deadline)
-      QFS_CO_RETURN_IF_ERROR(co_await check_write_from_suspended_page(context, accesses, call));
-    if (context.get_time() < deadline) continue;
+  while (!co_await page_read.wait_for_predecessors(context.get_time() + kInvalidationTimeout)) {
     // No access to a mapping may fail only because the expiry has dropped its pages.
     const bool may_refault = call.number != SYS_sendfile && call.number != SYS_copy_file_range &&
                              accesses.had_pages_at_suspension();

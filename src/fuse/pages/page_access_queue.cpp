@@ -132,7 +132,6 @@ Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline)
 
 void PageAccessQueue::set_reads_suspended(bool is_suspended) {
   if (std::exchange(are_reads_suspended_, is_suspended) == is_suspended) return;
-  if (is_suspended) suspension_time_ = Runtime::get_current().get_time();
   had_pages_at_suspension_ |= is_suspended && !cached_pages_.empty();
   progressed_.notify_all();
 }

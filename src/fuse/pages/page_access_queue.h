@@ -73,8 +73,6 @@ class PageAccessQueue {
   // While they are suspended, no page read starts.
   void set_reads_suspended(bool is_suspended);
   bool are_reads_suspended() const { return are_reads_suspended_; }
-  // The start of the latest suspension.
-  TimePoint get_suspension_time() const { return suspension_time_; }
   // Returns whether any suspension began with cached pages.
   bool had_pages_at_suspension() const { return had_pages_at_suspension_; }
   // For a node whose pages no watch can keep current.
@@ -120,7 +118,6 @@ class PageAccessQueue {
   // A call has waited for the page writes up to this number.
   uint64_t awaited_reply_count_ = 0;
   bool are_reads_suspended_ = false;
-  TimePoint suspension_time_;
   bool had_pages_at_suspension_ = false;
   bool is_program_ = false;
   bool are_reads_refused_ = false;

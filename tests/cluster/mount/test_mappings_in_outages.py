@@ -4,6 +4,7 @@ import ctypes
 import errno
 import mmap
 import os
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -27,6 +28,10 @@ def test_stores_and_reads_of_a_mapping_outlast_an_outage(start_cluster):
     cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
     path = cluster.mounts[0] / "file"
     path.write_bytes(b"old")
+    # The kernel's read of its header must not count as an asynchronous read.
+    (script_path := path.with_name("script")).write_text("#!/bin/sh\n")
+    script_path.chmod(0o755)
+    subprocess.run([script_path], check=True)
     read_end, write_end = os.pipe()
     readers = [os.open(path, os.O_RDONLY) for _ in range(2)]
     with map_file(path) as (_, mapping), ThreadPoolExecutor(3) as executor, \
@@ -70,6 +75,7 @@ def test_write_is_refused_in_time_behind_the_fault_of_a_dropped_page(start_clust
     check_known_issue(is_in_time, "the write waited for the end of the outage")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="a failed fault would split the write")
 def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
     cluster = start_cluster(node_count=NODE_COUNT, arguments=["--partitions", 1])
     (path := cluster.mounts[0] / "source").write_bytes(b"old")
@@ -80,11 +86,14 @@ def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
         cluster.pause_nodes(range(NODE_COUNT))
         try:
             wait_until(lambda: read_kernel_size(reader) > 3)
-            error = executor.submit(os.write, writer, mapping).exception(MAX_WRITE_SECONDS)
+            write = executor.submit(os.writev, writer, [b"header", mapping])
+            is_in_time = bool(wait([write], MAX_WRITE_SECONDS).done)
         finally:
             cluster.resume_nodes(range(NODE_COUNT))
-        assert error.errno == errno.EFAULT
-        assert (os.fstat(writer).st_size, mapping[:]) == (0, b"old")
+        error = write.exception(60)
+        assert error is None or error.errno in (errno.EIO, errno.ETIMEDOUT)
+    assert path.with_name("log").read_bytes() in (b"", b"headerold")
+    check_known_issue(is_in_time, "the write waited for the end of the outage")
 
 
 def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster):
