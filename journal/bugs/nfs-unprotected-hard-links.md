@@ -10,4 +10,4 @@
 
 **Cost.** That also refuses an owner's link of a file with mode 644 in a directory that others may write. The fix was rejected for this reason at first, but a gateway must not grant more than a mount. Each link needs two more queries.
 
-**Test.** `test_workstation_links_only_what_every_writer_of_the_directory_may_link`.
+**Test.** `test_workstation_links_only_what_every_writer_of_the_directory_may_link`. `test_owner_links_a_file_in_a_shared_directory` shows the cost, and is expected to fail.

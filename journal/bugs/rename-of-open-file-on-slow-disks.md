@@ -8,7 +8,7 @@
 
 **What failed.** Once a leader had answered such an abort, the next attempt got the rest of the timeout. In the simulation, the rename then took 5.4 s with disks of 600 ms and 7.2 s at 800 ms.
 A model testing that fix showed that a healthy coordinator also answers the abort while the target's partition hangs. A write to a healthy partition then waited 7.7 s behind the long attempt, instead of 0.5 s.
-That breaks P2, and the old bug needs disks outside it, so the fix was reverted.
+That breaks P2, and the old bug needs disks outside it, so the fix was reverted. `RenameToAHungPartitionIsInterruptedWithinOneAttempt` shows that case.
 
 **Not tried.** Extending a running transaction by repeating its sequence number with a new short deadline, without an abort in between.
 

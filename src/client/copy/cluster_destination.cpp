@@ -5,6 +5,7 @@
 #include "cluster/namespace_repair_state.h"
 #include "common/log.h"
 #include "common/posix_acl.h"
+#include "protocol/writer_timing.h"
 
 namespace quorumfs {
 namespace {
@@ -174,6 +175,10 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
     co_return file;
   };
   const auto initialize = [&](FileHandle handle) -> Task<Result<void>> {
+    // With `preserves_flags`, the claim would prevent the freeze of apply_metadata().
+    FileClaim writer_claim;
+    if (!write_once_file && !options_.preserves_flags)
+      writer_claim = client_.claim_file({handle.inode_id, kWriterClaimGeneration});
     uint64_t written_end = 0;
     const auto store_chunk = [&](uint64_t offset, Buffer chunk) {
       written_end = std::max(written_end, offset + chunk.size());

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import expect_errno
 from nfs_support import REQUIRES_GANESHA, add_gateway
@@ -57,6 +58,18 @@ def test_workstation_links_only_what_every_writer_of_the_directory_may_link(
     with contextlib.nullcontext() if is_allowed else expect_errno(errno.EPERM):
         gateway.connect_client(USER_ID).call_function("link", *paths)
     assert (directory / "link").exists() == is_allowed
+
+
+@pytest.mark.skipif(Path("/proc/sys/fs/protected_hardlinks").read_text() != "1\n",
+                    reason="needs fs.protected_hardlinks=1")
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue nfs-owner-cannot-link")
+def test_owner_links_a_file_in_a_shared_directory(gateway, directory):
+    client = gateway.connect_client(USER_ID)
+    client.create_file(f"/{directory.name}/file")
+    paths = [f"/{directory.name}/{name}".encode() for name in ("file", "link")]
+    with contextlib.suppress(PermissionError):
+        client.call_function("link", *paths)
+    check_known_issue((directory / "link").exists(), "the link was refused")
 
 
 def test_workstation_does_not_keep_a_deleted_temporary_file(gateway, directory):

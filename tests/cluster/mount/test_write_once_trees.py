@@ -18,7 +18,7 @@ import pytest
 from administration import check_snapshots_and_mirrors
 from history_checker import system_calls
 from library_support import quorumfs
-from local_cluster import wait_until
+from local_cluster import BINARY, wait_until
 from mount_support import (
     add_mount, expect_errno, join_processes, open_descriptor, pause_mount, run_as_user,
     start_process,
@@ -248,6 +248,11 @@ def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, s
             (directory / "created").open("wb"), (directory / "appended").open("ab"),
             (directory / "updated").open("r+b"), file_system.open(f"{path}/library_created", "wb"),
             file_system.open(f"{path}/library_updated", "r+b")]]
+        put = stack.enter_context(subprocess.Popen(
+            [BINARY, "put", "--config", shared_cluster.config_path, "-", f"{path}/put"],
+            stdin=subprocess.PIPE))
+        put.stdin.write(bytes(20 << 20))
+        wait_until(lambda: (directory / "put").exists() and (directory / "put").stat().st_size > 0)
         for writer in (writers[0], writers[3]):
             writer.write(b"old")
             writer.flush()
@@ -257,6 +262,7 @@ def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, s
         assert [file.name for file in directory.iterdir() if is_frozen(file)] == ["read"]
         for writer in writers:
             writer.write(b"new")
+    assert put.returncode == 0
 
 
 def test_pages_from_before_the_freeze_are_not_served(directories):

@@ -86,6 +86,22 @@ TEST_F(DelayedMutationTest, InterruptibleTruncationOutlastsAnOutage) {
   EXPECT_EQ(read_text(*second), "");
 }
 
+TEST_F(LateTransactionTest, RenameToAHungPartitionIsInterruptedWithinOneAttempt) {
+  constexpr Duration kAttemptTimeout = 1500ms;
+  const InodeId directory_id = create_directory_in(kFailingPartitionId);
+  const auto interrupter =
+      first->get_metadata_session().make_changes_interruptible(kRootInodeId, kAttemptTimeout);
+  pause_failing_partition(/*includes_leader=*/true);
+  std::optional<Result<void>> result;
+  TaskScope scope(first->get_runtime());
+  scope.spawn(detail::store_result(first->rename_entry(kRootInodeId, "file", directory_id, "file"),
+                                   result));
+  // The healthy coordinator has answered the abort of the first attempt.
+  simulator.run_for(2s);
+  EXPECT_TRUE(run(*first, interrupter->interrupt_changes()));
+  EXPECT_LE(elapsed, kAttemptTimeout);
+}
+
 TEST_F(LateTransactionTest, InterruptibleRenameBetweenPartitionsSucceedsOnSlowDisks) {
   const InodeId directory_id = create_directory_in(kFailingPartitionId);
   const auto interrupter =
