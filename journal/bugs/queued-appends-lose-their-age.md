@@ -32,3 +32,4 @@ Without those loops, the second row's build had none of 16 runs over 2 s. The fo
 **Cost.** On slow disks, a waiter that arrived late can be refused up to two writes too early, where it was one.
 
 **Tests.** `test_queued_appends_keep_their_age_while_no_write_runs` failed in 3 of 3 runs without the fix, and `test_age_of_queued_appends_covers_two_writes_of_the_first_thread` in 2 of 3.
+Both use the median of three files, so that one stall of the test process fails neither.

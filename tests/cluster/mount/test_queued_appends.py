@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import statistics
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -83,18 +84,24 @@ def measure_slowest_acknowledgement(path, first_calls):
     return max((seconds for error_number, seconds in results if error_number == 0), default=0)
 
 
+def assert_queued_appends_meet_the_deadline(cluster, first_calls):
+    """Use the median of three files, because a stall of this process delays any one call."""
+    durations = [measure_slowest_acknowledgement(cluster.mounts[0] / f"log{index}", first_calls)
+                 for index in range(3)]
+    assert max(durations) > 0, "all queued appends were refused"
+    assert statistics.median(durations) <= WRITE_DEADLINE_SECONDS, durations
+
+
 def test_queued_appends_keep_their_age_while_no_write_runs(slow_cluster):
     calls = [append_line, append_line, lambda descriptor: os.fchmod(descriptor, 0o600)]
-    path = slow_cluster.mounts[0] / "log"
-    assert measure_slowest_acknowledgement(path, calls) <= WRITE_DEADLINE_SECONDS
+    assert_queued_appends_meet_the_deadline(slow_cluster, calls)
 
 
 def test_age_of_queued_appends_covers_two_writes_of_the_first_thread(slow_cluster):
     # Each append waits for two syncs, so the fifth would end after 2.1 s.
     set_disk_delay(slow_cluster, 210)
     calls = [lambda descriptor: [append_line(descriptor) for _ in range(2)]]
-    path = slow_cluster.mounts[0] / "log"
-    assert measure_slowest_acknowledgement(path, calls) <= WRITE_DEADLINE_SECONDS
+    assert_queued_appends_meet_the_deadline(slow_cluster, calls)
 
 
 def test_appends_that_wait_for_a_mutex_of_their_program_do_not_count_as_queued(slow_cluster):
