@@ -18,3 +18,20 @@ Sending the vote request before the candidate's own sync would save one sync. It
 **Limit.** Above 300 ms per sync, terms can still be wasted: 1 of 30 seeds did so at 350 ms.
 
 **Tests.** `SlowDiskElectionTest`. Without the first change, 12 of its 15 original cases failed. Without the second, `LeaderAppendsNothingWhileItsSuccessorSyncsItsVote` fails.
+
+## Disks that become slow during the election (open)
+
+The real cluster still failed in 8 of 8 runs of up to five rounds, on loaded cores, with 21 to 148 refusals. The voters' disks became slow at intervals of a little over 100 ms, the leader's first. Both failed rounds whose terms were counted took three.
+
+**Probable cause.** The fix above uses a voter's own last write. A voter whose disk is still fast waits only 150 to 225 ms after its vote, while the others need 200 to 400 ms for theirs.
+`DisksThatBecomeSlowInSuccessionFailNoWrite` has only one interval, and missed that.
+
+| Variant | Longest time without a leader, on 12 seeds | Other tests of elections and slow leaders |
+|---|---|---|
+| Unchanged | 1.16 to 1.44 s | Pass |
+| Candidates and voters always wait three times as long | At most 1.0 s | 9 of 200 failovers on a slow network exceed the commit reserve, against a limit of 4 |
+| Only a voter that votes before `leader_expiry_time_`, so in a transfer or takeover, waits 450 to 675 ms | At most 1.0 s | Pass |
+
+The last variant is a change of `Consensus::handle_vote` alone. It is not in the product, because it has run neither on a real cluster nor in the other simulations.
+
+**Test.** `ElectionWhileTheDisksBecomeSlowTakesUnderOneSecond` shows the issue.

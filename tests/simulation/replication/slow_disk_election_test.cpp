@@ -1,5 +1,6 @@
 // Elections in a group whose votes take longer to sync than the shortest election timeouts.
 #include "replicated_cluster.h"
+#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -85,6 +86,32 @@ TEST_P(SlowDiskElectionTest, DisksThatBecomeSlowInSuccessionFailNoWrite) {
   }
   cluster.simulator.run_for(15s);
   EXPECT_EQ(failure_count, 0);
+}
+
+// A client refuses a write that it cannot send to a leader within 1 s.
+TEST_P(SlowDiskElectionTest, ElectionWhileTheDisksBecomeSlowTakesUnderOneSecond) {
+  Duration max_duration{0};
+  auto run_and_measure = [&, leader_time = TimePoint()](Duration duration) mutable {
+    for (Duration elapsed = 0s; elapsed < duration; elapsed += 5ms) {
+      cluster.simulator.run_for(5ms);
+      if (cluster.find_leader() != 0) leader_time = cluster.simulator.get_time();
+      max_duration = std::max(max_duration, cluster.simulator.get_time() - leader_time);
+    }
+  };
+  for (Duration interval = 60ms; interval <= 180ms; interval += 20ms) {
+    const std::vector<NodeId> follower_ids = cluster.get_followers();
+    delay_disk(cluster.find_leader());
+    for (const NodeId node_id : follower_ids) {
+      run_and_measure(interval);
+      delay_disk(node_id);
+    }
+    run_and_measure(5s);
+    for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) delay_disk(node_id, 0s);
+    run_and_measure(11s);
+  }
+  EXPECT_LT(max_duration, 3s);
+  check_intermittent_issue(max_duration < 1s, "an election wastes terms; ms without a leader",
+                           max_duration / 1ms);
 }
 
 }  // namespace
