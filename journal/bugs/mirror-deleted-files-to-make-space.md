@@ -20,7 +20,8 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | A regression: a full target kept a half-updated file that the source had deleted, and stayed full | The removal required the size and mtime of a snapshot | It needs those only if a recorded snapshot has another inode at that path (`test_full_target_loses_a_half_updated_file_that_the_source_has_deleted`) |
-| A nearly full target lost 30 of 40 moved files | Their new directories did not fit, and the end of the run removed the staging directory | Staged inodes stay until a run has no failure (`test_moved_files_stay_if_their_directories_do_not_fit`). The next run still copies those files again |
+| A nearly full target lost 30 of 40 moved files | Their new directories did not fit, and the end of the run removed the staging directory | The run stops in its phase, as in 0.6.0 (`test_moved_files_stay_if_their_directories_do_not_fit`). Keeping the staged inodes beyond their run failed: later runs copied them again without space, or moved an old version into place |
+| 23 of 150 runs with `--copy-all` gave `already_exists` | Several threads created the staging directory | `EEXIST` is accepted for a directory (`test_concurrent_replacements_share_the_staging_directory`) |
 | A regression: with 11% free space, no run made progress after a re-render | Up to 128 staged copies shared that space, and all failed | After a lack of space, the copies run one at a time (`test_replacements_that_fit_only_one_at_a_time_are_copied`) |
 | A regression: a target without inodes did not recover from deleted directories and symlinks | Only regular files were removed | So are other inodes and empty directories (`test_target_without_inodes_recovers_from_deleted_directories`) |
 | A partial temporary file that is finished and renamed replaces the complete file before its update | Only a new inode spares its predecessor | None was built: `mirror-replaces-file-by-partial-one`. The update would have to run in the staging directory |

@@ -103,6 +103,7 @@ def test_replicas_that_replay_write_leases_equal_those_that_had_flushed(cluster,
 
 def finalize_and_check_volumes(cluster):
     """Snapshots need a later cluster version than most archives have."""
+    cluster.run_command("fsck")
     cluster.run_command("admin", "upgrade", "finalize", "--yes")
     check_snapshots_and_mirrors(cluster)
 

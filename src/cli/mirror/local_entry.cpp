@@ -146,7 +146,15 @@ Result<void> LocalEntry::create_directory() const {
     if (S_ISDIR(status->st_mode)) return add_permissions(S_IRWXU);
     QFS_RETURN_IF_ERROR(unlink_recursively());
   }
-  QFS_RETURN_IF_ERROR(check_call(mkdirat(get_directory(), get_name(), S_IRWXU), "mkdir"));
+  const int return_value = mkdirat(get_directory(), get_name(), S_IRWXU);
+  // Several threads create the staging directory.
+  if (return_value != 0 && errno == EEXIST) {
+    QFS_ASSIGN_OR_RETURN(const struct stat status, get_status());
+    if (!S_ISDIR(status.st_mode))
+      return make_error(ErrorCode::kAlreadyExists, "{} is no directory", get_name());
+  } else {
+    QFS_RETURN_IF_ERROR(check_call(return_value, "mkdir"));
+  }
   // The default ACL of its parent can remove them.
   return add_permissions(S_IRWXU);
 }

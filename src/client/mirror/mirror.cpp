@@ -337,7 +337,10 @@ class Mirror {
       record_stale_inodes(pass.stale_inode_ids);
       QFS_CO_RETURN_IF_ERROR(co_await store_phase(State::COPYING));
     }
-    co_return co_await update.add_new_links();
+    const Result<void> result = co_await update.add_new_links();
+    // The next run repeats this phase.
+    if (is_space_error(result)) std::ignore = co_await remove_deleted_files();
+    co_return result;
   }
 
   Client& client_;

@@ -38,7 +38,8 @@ Task<Result<void>> TargetComparison::correct_target() {
   for (const SourceEntry& directory : postponed_directories_)
     co_await record_failure(co_await correct_metadata(directory, std::nullopt));
   QFS_CO_RETURN_IF_ERROR(outage_);
-  co_await record_failure(ignore_error(ErrorCode::kNotFound, co_await remove_staged_entries()));
+  co_await record_failure(
+      ignore_error(ErrorCode::kNotFound, co_await target_.remove_tree(kMirrorStagingPath)));
   std::erase_if(pass_.stale_inode_ids, [this](InodeId inode_id) {
     return !has_failed_directory_ || corrected_stale_ids_.contains(inode_id);
   });
@@ -46,21 +47,8 @@ Task<Result<void>> TargetComparison::correct_target() {
   co_return outage_;
 }
 
-// Until the target is complete, a staged inode may be the last copy. Only the names of temporary
-// files have a suffix.
-Task<Result<void>> TargetComparison::remove_staged_entries() {
-  if (!has_failure_) co_return co_await target_.remove_tree(kMirrorStagingPath);
-  QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await target_.list_names(kMirrorStagingPath));
-  for (const std::string& name : names) {
-    if (name.find('.') != std::string::npos)
-      QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(join_path(kMirrorStagingPath, name)));
-  }
-  co_return {};
-}
-
 Task<void> TargetComparison::record_failure(Result<void> result) {
   if (result || !outage_) co_return;
-  has_failure_ = true;
   Result<void> outage = co_await pass_.check_no_outage(result.error());
   if (outage) co_return report_failure_(result.error());
   outage_ = std::move(outage);

@@ -36,7 +36,6 @@ class TargetComparison {
     Result<InodeId> inode_id;
   };
 
-  Task<Result<void>> remove_staged_entries();
   Task<void> record_failure(Result<void> result);
   Task<Result<void>> visit_entry(std::string path, DirectoryEntry source_entry, bool is_stale);
   Task<Result<void>> correct_entry(Entry& entry, DirectoryEntry source_entry);
@@ -70,7 +69,6 @@ class TargetComparison {
   static constexpr uint64_t kCopyPermitCount = UINT32_MAX;
   Semaphore copy_permits_{kCopyPermitCount};
   bool lacks_space_ = false;
-  bool has_failure_ = false;
   Result<void> outage_;
 };
 

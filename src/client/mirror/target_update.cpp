@@ -142,7 +142,13 @@ Task<Result<void>> TargetUpdate::add_new_links() {
                           co_await process_items(std::move(files), Order::kAny,
                                                  std::bind_front(&TargetUpdate::place_file, this)));
   for (const Item& item : files) pass_.stale_inode_ids.insert(item.inode_id);
-  co_return {};
+  if (space_result_) co_return {};
+  // The comparison would remove the staged inodes. Only the names of temporary files have a suffix.
+  const auto names = co_await target_.list_names(kMirrorStagingPath);
+  if (has_error(names, ErrorCode::kNotFound)) co_return {};
+  QFS_CO_RETURN_IF_ERROR(names);
+  const auto is_inode = [](const std::string& name) { return name.find('.') == std::string::npos; };
+  co_return std::ranges::any_of(*names, is_inode) ? space_result_ : Result<void>();
 }
 
 Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId> recorded_ids) {
@@ -197,6 +203,7 @@ Task<Result<std::vector<TargetUpdate::Item>>> TargetUpdate::process_items(std::v
     if (result) result = co_await handler(item);
     if (result || is_transient_error(result.error())) co_return result;
     failed_items.push_back(item);
+    if (is_space_error(result)) space_result_ = result;
     co_return co_await pass_.check_no_outage(result.error());
   };
   for (const auto& level : levels) {

@@ -18,6 +18,7 @@ class TargetUpdate {
   Task<Result<void>> stage_moved_inodes();
   Task<Result<void>> remove_old_links();
   // By then, an entry that exists at a new path is the right inode, a partial copy of it, or stale.
+  // Errors: a lack of space, if staged inodes remain.
   Task<Result<void>> add_new_links();
 
   // No phase: it only frees space, and needs none. Removes the files and empty directories of the
@@ -67,6 +68,8 @@ class TargetUpdate {
   const bool is_resumed_;
   SnapshotSource source_;
   TreeCopy copy_;
+  // The last lack of space of an item.
+  Result<void> space_result_;
 };
 
 }  // namespace quorumfs

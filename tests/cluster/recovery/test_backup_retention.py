@@ -72,6 +72,7 @@ def test_backup_retains_no_later_write_of_a_running_client(start_cluster, tmp_pa
     cluster.run_command("gc", "run")
     stored_bytes = sum(path.stat().st_size
                        for path in cluster.directory.glob("node.*/**/fragments/*/*"))
+    assert 1 << 20 < stored_bytes < 1.5 * RAW_FILE_BYTES
     check_known_issue(stored_bytes < RAW_FILE_BYTES / 2, f"{stored_bytes} bytes are stored")
 
 

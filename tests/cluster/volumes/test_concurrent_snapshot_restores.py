@@ -47,8 +47,15 @@ def test_hold_of_a_killed_restore_resumes_only_its_own_copy(start_cluster):
     cluster.run_command("mv", "/copy", "/partial")
     cluster.run_command("mkdir", "/copy")
     cluster.run_command("put", "-", "/copy/frame", input="newer")
-    cluster.run_command(*arguments, check=False)
+    result = cluster.run_command(*arguments, check=False)
+    assert result.returncode == 0 or "no unfinished restore" in result.stderr, result.stderr
     check_known_issue((root / "copy/frame").read_text() == "newer", "--resume replaced the file")
+
+    cluster.run_command("rm", "-r", "/copy")
+    cluster.run_command("mv", "/partial", "/copy")
+    cluster.run_command(*arguments)
+    assert (root / "copy/frame").read_text() == "monday"
+    cluster.run_command("snapshot", "delete", "/show", "monday")
 
 
 def test_sixteen_restores_of_one_snapshot_succeed_together(start_cluster):

@@ -221,6 +221,8 @@ def test_moved_files_stay_if_their_directories_do_not_fit(shared_cluster, source
         assert sum(path.is_file() and path.read_text() == "pixels"
                    for path in target.rglob("*")) == file_count
         subprocess.run(["mount", "-o", "remount,nr_inodes=1000", target], check=True)
+        report = shared_cluster.get_report("mirror", source.name, "--name=offsite", *arguments)
+        assert report["copied_bytes"] == 0
         check_mirror_run(shared_cluster, source.name, target, *arguments)
         assert not (target / ".quorumfs-mirror/staging").exists()
 
@@ -263,6 +265,18 @@ def test_file_stays_until_the_moved_file_that_replaces_it_is_updated(
         (source / "frame.tmp").rename(source / "frame")
         assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
         check_known_issue((target / "frame").read_bytes() == b"complete", "the old file is gone")
+
+
+def test_concurrent_replacements_share_the_staging_directory(shared_cluster, source, tmp_path):
+    for index in range(8):
+        (source / str(index)).write_text("pixels")
+    check_mirror_run(shared_cluster, source.name, tmp_path, "--to-directory", tmp_path)
+    # The delay lets each thread find the directory absent.
+    result = subprocess.run(
+        ["strace", "-f", "-o", "/dev/null", "--trace=mkdirat", "--inject=mkdirat:delay_enter=300ms",
+         BINARY, "mirror", source.name, "--name=offsite", "--copy-all", "--to-directory", tmp_path,
+         "--config", shared_cluster.config_path], capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0, result.stderr
 
 
 def test_file_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
