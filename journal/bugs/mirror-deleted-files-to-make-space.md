@@ -25,6 +25,7 @@
 | A regression: with 11% free space, no run made progress after a re-render | Up to 128 staged copies shared that space, and all failed | After a lack of space, the copies run one at a time (`test_replacements_that_fit_only_one_at_a_time_are_copied`) |
 | A regression: a target without inodes did not recover from deleted directories and symlinks | Only regular files were removed | So are other inodes and empty directories (`test_target_without_inodes_recovers_from_deleted_directories`) |
 | A partial temporary file that is finished and renamed replaces the complete file before its update | Only a new inode spares its predecessor | None was built: `mirror-replaces-file-by-partial-one`. The update would have to run in the staging directory |
+| A full target keeps a staged tree that the source has deleted since | The removal looks only at the paths of snapshots | None was built: `mirror-needs-spare-space` |
 | A target volume lost its last complete snapshot | A removal in the last phase cleared the snapshot's name, to end the trust in the target | The name stays, because the next diff lists what was removed. The tester's trigger was already gone, so this has no test |
 
 ## Two tests that failed once

@@ -267,6 +267,25 @@ def test_file_stays_until_the_moved_file_that_replaces_it_is_updated(
         check_known_issue((target / "frame").read_bytes() == b"complete", "the old file is gone")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-needs-spare-space")
+def test_full_target_recovers_from_the_deletion_of_staged_files(shared_cluster, source, tmp_path):
+    with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", "nr_inodes=35",
+                           "tmpfs") as target:
+        arguments = ["--to-directory", target]
+        (source / "shot").mkdir()
+        for index in range(25):
+            (source / f"shot/{index}").touch()
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        archive = source.joinpath(*["archive"] * 10)
+        archive.mkdir(parents=True)
+        (source / "shot").rename(archive / "shot")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        shutil.rmtree(archive / "shot")
+        results = [run_mirror(shared_cluster, source, *arguments) for _ in range(2)]
+        assert all(result.returncode == 0 or "no_space" in result.stderr for result in results)
+        check_known_issue(results[-1].returncode == 0, results[-1].stderr)
+
+
 def test_concurrent_replacements_share_the_staging_directory(shared_cluster, source, tmp_path):
     for index in range(8):
         (source / str(index)).write_text("pixels")
