@@ -124,6 +124,7 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   Result<FileAttributes> attributes = co_await apply_as_caller(request, node, node.handle, changes);
   if (has_descriptor) co_return attributes;
   const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
+  if (!is_file_gone) discard_change_lookup(request);
   if (is_file_gone && changes.size == 0) context.last_stale_entry = node.dentry.key;
   const auto stale_open = context.stale_opens.find(request.get_caller().pid);
   const bool follows_repeated_lookup = changes.size == 0 && !follows_lookup &&

@@ -333,6 +333,7 @@ KernelRequest::Handler change_flag(KernelRequest& request, fuse_ino_t node_id, F
   Result<FileAttributes> result = co_await change(node->handle);
   if (has_error(result, ErrorCode::kFileGone) && co_await follows_own_lookup(request, *node))
     result = co_await change_replaced_file(request, *node, change);
+  discard_change_lookup(request);
   QFS_CO_RETURN_IF_ERROR(result);
   node->is_buffered = changes.is_buffered.value_or(node->is_buffered);
   co_return request.reply_success();
@@ -362,6 +363,7 @@ KernelRequest::Handler change_extended_attribute(KernelRequest& request, fuse_in
     };
     result = co_await change_replaced_file(request, *node, change);
   }
+  discard_change_lookup(request);
   QFS_CO_RETURN_IF_ERROR(result);
   co_return request.reply_success();
 }

@@ -8,6 +8,11 @@ namespace quorumfs {
 // Returns the name under which the request's call has found `node`.
 // Errors: kFileGone if the kernel must resolve the path again.
 Task<Result<std::string>> find_resolved_name(KernelRequest& request, const MountNode& node);
+// Call it after a change that has not needed that name, so that no later call gets it.
+inline void discard_change_lookup(KernelRequest& request) {
+  MountContext& context = request.get_context();
+  context.node_selector.take_change_lookup(request.get_caller().pid, context.get_time());
+}
 // Returns the file that has that name now. The kernel has checked the permissions of `node`, so
 // they must be equal. Errors: also kNotFound.
 Task<Result<FileHandle>> find_replacement(MountContext& context, const MountNode& node,

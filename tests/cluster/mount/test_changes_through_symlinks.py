@@ -1,9 +1,11 @@
 """Changes by path of a file that another mount keeps replacing by rename."""
 
 import collections
+import ctypes
 import errno
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -56,3 +58,28 @@ def test_change_through_a_descriptor_path_spares_the_replacement(
             with expect_errno(errno.ESTALE):
                 change(f"/proc/self/fd/{descriptor}")
             assert (remote / name).read_bytes() == b"new"
+
+
+def test_equal_call_in_another_directory_spares_the_replacement(
+    shared_directories, tmp_path, monkeypatch
+):
+    def truncate_file():
+        # The mount also compares the registers of the unused arguments.
+        number = {"x86_64": 76, "aarch64": 45}[os.uname().machine]
+        result = ctypes.CDLL(None, use_errno=True).syscall(number, path, 1, 0, 0, 0, 0)
+        return ctypes.get_errno() if result < 0 else 0
+
+    local, remote = shared_directories
+    for name in ("file", "next"):
+        (remote / name).write_bytes(b"data")
+    path, errors = b"file", []
+    with open_descriptor(local / "file", os.O_PATH) as descriptor, \
+            ThreadPoolExecutor(1) as executor:
+        (tmp_path / "file").symlink_to(f"/proc/self/fd/{descriptor}")
+        for directory in (local, tmp_path):
+            monkeypatch.chdir(directory)
+            errors.append(executor.submit(truncate_file).result())
+            if directory == local:
+                (remote / "next").rename(remote / "file")
+    assert errors == [0, errno.ESTALE]
+    assert (remote / "file").read_bytes() == b"data"
