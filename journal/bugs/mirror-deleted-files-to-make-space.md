@@ -26,6 +26,7 @@
 | A regression: a target without inodes did not recover from deleted directories and symlinks | Only regular files were removed | So are other inodes and empty directories (`test_target_without_inodes_recovers_from_deleted_directories`) |
 | A partial temporary file that is finished and renamed replaces the complete file before its update | Only a new inode spares its predecessor | None was built: `mirror-replaces-file-by-partial-one`. The update would have to run in the staging directory |
 | A full target keeps a staged tree that the source has deleted since | The removal looks only at the paths of snapshots | None was built: `mirror-needs-spare-space` |
+| A regression of that stop: the next run creates the directories of its snapshot again, although the source has deleted them | It must finish the phase first | None was built: `mirror-needs-spare-space`. `--copy-all` recovers |
 | A target volume lost its last complete snapshot | A removal in the last phase cleared the snapshot's name, to end the trust in the target | The name stays, because the next diff lists what was removed. The tester's trigger was already gone, so this has no test |
 
 ## Two tests that failed once

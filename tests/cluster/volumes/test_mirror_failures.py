@@ -286,6 +286,25 @@ def test_full_target_recovers_from_the_deletion_of_staged_files(shared_cluster, 
         check_known_issue(results[-1].returncode == 0, results[-1].stderr)
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-needs-spare-space")
+def test_run_with_a_staged_file_recovers_from_the_deletion_of_new_directories(
+        shared_cluster, source, tmp_path):
+    with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", "nr_inodes=20",
+                           "tmpfs") as target:
+        arguments = ["--to-directory", target]
+        (source / "frame").write_text("pixels")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        (source / "shot/final/v1").mkdir(parents=True)
+        (source / "frame").rename(source / "shot/final/v1/frame")
+        for index in range(30):
+            (source / f"scratch/{index}").mkdir(parents=True)
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        shutil.rmtree(source / "scratch")
+        results = [run_mirror(shared_cluster, source, *arguments) for _ in range(2)]
+        check_mirror_run(shared_cluster, source.name, target, *arguments, "--copy-all")
+        check_known_issue(results[-1].returncode == 0, results[-1].stderr)
+
+
 def test_concurrent_replacements_share_the_staging_directory(shared_cluster, source, tmp_path):
     for index in range(8):
         (source / str(index)).write_text("pixels")
