@@ -89,7 +89,8 @@ It must not wait for a read that waits for an [early reply's](sendfile-of-dirty-
 A model testing the [watch leases](stale-size-without-a-lease.md) found another trigger: the expiry drops pinned pages too. AIO reads into a mapping lost 21 blocks in 8 network faults of 0.6 s, and none of 969 without a fault.
 
 **Fixed for a source on the same mount.** For 30 s after an asynchronous read, the mount does not expire the lease of a file with a writer and cached pages. Those files then have the limits of 0.6.0.
-A first version counted every read outside a reading call, so each `execve` turned the protection off, as a model testing it found. Now only the calls of AIO and io_uring count.
+A first version counted every read outside a reading call, so each `execve` turned the protection off, as a model testing it found. A second counted only the calls of AIO and io_uring, and missed a submitter that waits for an eventfd.
+With `FUSE_ASYNC_DIO`, every other call now counts too, except `execve`, the splicing calls and synchronous reads. So a submitter that waits in `read` is still missed. By reading, an `execve` whose call is unreadable counts.
 Exempting every file with a writer was rejected. The expiry also defers their page writes, without which an outage of 10 s discards the stores of any mapping that the kernel writes back meanwhile.
 A read with `O_DIRECT` from another file system can still lose data in an expiry. The test is `test_asynchronous_read_into_a_mapping_outlasts_an_outage`.
 

@@ -3,10 +3,22 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <array>
+
 namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxShortReadCount = 4096;
+
+bool may_be_asynchronous(const SystemCall& call, const TransferRequest& read) {
+  if (call.number == SYS_io_submit || call.is_running_io_uring()) return true;
+  // A submitter that does not wait can be in any later call. These read into the kernel's buffers.
+  constexpr std::array kKernelReadingCalls{SYS_execve, SYS_execveat, SYS_sendfile, SYS_splice,
+                                           SYS_copy_file_range};
+  return takes_asynchronous_path(read) && !call.is_synchronous_read() &&
+         std::ranges::count(kKernelReadingCalls, call.number) == 0;
+}
 
 Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
                                          TransferRequest read) {
@@ -17,10 +29,8 @@ Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
   } else {
     reader.call = co_await inspector.read_system_call(thread_id);
   }
-  if (reader.call.number == SYS_io_submit || reader.call.number == SYS_io_getevents ||
-      reader.call.is_running_io_uring()) {
+  if (may_be_asynchronous(reader.call, read))
     context.last_asynchronous_read_time = context.get_time();
-  }
   QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(inspector, reader.call, read));
   co_return reader;
 }

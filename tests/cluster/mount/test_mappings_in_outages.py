@@ -13,7 +13,7 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import join_processes, open_descriptor, start_process
+from mount_support import add_mount, join_processes, open_descriptor, start_process
 from test_blocked_writes import MAX_WRITE_SECONDS
 from test_cut_off_mounts import SETTINGS, read_kernel_size
 from test_mapping_limits import wait_for_request
@@ -96,16 +96,22 @@ def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
     check_known_issue(is_in_time, "the write waited for the end of the outage")
 
 
-def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster):
+@pytest.mark.parametrize("options", ["rw", "async_dio"])
+def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster, options):
     def read_into_mapping():
-        buffer = (ctypes.c_char * 3).from_buffer(mapping)
-        return system_calls.run_aio(system_calls.IOCB_CMD_PREAD, source, [(buffer, 0, 0)])
+        requests = [((ctypes.c_char * 3).from_buffer(mapping), 0, 0)]
+        with system_calls.start_aio(system_calls.IOCB_CMD_PREAD, source, requests) as results:
+            # With async_dio, the mount finds the thread in this call, as in a wait for an eventfd.
+            time.sleep(0.5)
+        return results
 
     # The longer lease lets the read pin the page before the expiry.
     cluster = start_cluster(node_count=NODE_COUNT, settings=SETTINGS, arguments=["--partitions", 1])
-    (source_path := cluster.mounts[0] / "source").write_bytes(b"new")
+    (cluster.mounts[0] / "source").write_bytes(b"new")
     (path := cluster.mounts[0] / "target").write_bytes(b"old")
-    with map_file(path) as (_, mapping), open_descriptor(source_path, os.O_RDONLY) as source, \
+    with add_mount(cluster, "-o", options) as (root, _), \
+            map_file(root / "target") as (_, mapping), \
+            open_descriptor(root / "source", os.O_RDONLY) as source, \
             ThreadPoolExecutor(1) as executor:
         assert read_into_mapping() == [3]
         mapping[:] = b"old"
