@@ -137,6 +137,15 @@ Only R stands out from the noise. It was a prototype, and is not in the product,
 
 Even the prototype left unknown writes in 14 of 18 rounds of pauses. B did not shorten creations either: their median was 1.4 to 3.0 s with it, and 1.6 to 2.6 s without. Nothing else was tried against starvation.
 
+With S, the four scenarios ran on 16 CPUs that had no other work. The other 16 CPUs of the virtual machine were busy, and shared its disk. A third seed was not completed.
+
+| Seed | Unknown writes of the generator, and of the recorders | Starvations | Longest write |
+|---|---|---|---|
+| 8101 | 209 and 3, all in `overload_kill_2` | 6 | 1.90 s |
+| 8102 | 51 and 2 | 6, one of 5.8 s without a failed node | 1.90 s |
+
+So other processes on the nodes' cores are not the only cause. These runs had no traces.
+
 ## Seeds and the commit weight
 
 Any change of the code shifts the simulations' random stream, and so acts like another seed. Seeds 5 to 7, in 189 runs, broke these:

@@ -8,9 +8,11 @@
 Those limits exist because a leader near its capacity is slower than its followers, and so would its successor be.
 
 **Fix.** A queue raises the mean round trip, but rarely the shortest one of a whole second. A delay of the network raises both.
-So each voter also compares the shortest round trips. After three seconds in a row with 1.5 times that of its peers plus 3 ms, it pings the leader without any margin.
+So each voter also compares the shortest round trips. After three seconds in a row with 1.5 times that of its peers plus 3 ms, it counts a ping as late once it takes 3 ms longer than those of the peers.
 The existing takeover follows, which needs a quorum of such voters. A saturated leader is exempt. No message changes.
 On the real cluster, the median is back at 42 ms.
+
+A first version had no margin, so its timer was due at once. `GroupStaysSafeAndConverges` rejected that on about 1 seed in 100, although on none of its default ones. 2,400 seeds pass now.
 
 **Cost.** While the leader's round trip exceeds 9 ms, each follower pings the other followers once per second. A faster network sends nothing more.
 

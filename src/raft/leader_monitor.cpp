@@ -136,7 +136,7 @@ Duration LeaderMonitor::get_margin(bool is_loaded) const {
 }
 
 Duration LeaderMonitor::get_peer_ping_delay() const {
-  if (has_lasting_delay()) return 0s;
+  if (has_lasting_delay()) return get_margin(/*is_loaded=*/false);
   return peer_round_trip_.get_value(context_.now) + get_margin(is_loaded_);
 }
 
