@@ -49,7 +49,7 @@ class LeaderMonitor {
   bool record_round_trip(const Message& request);
   // Ends a window of kComparisonWindow, and may start the round of the peers for the next one.
   void compare_min_round_trips();
-  // If true, no append is timely and the pings have no margin.
+  // If true, no append is timely, and pings have only the margin of an unloaded group.
   bool has_lasting_delay() const;
   // By how much the leader's round trip may exceed two of the peers'.
   Duration get_margin(bool is_loaded) const;
