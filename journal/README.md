@@ -178,6 +178,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Some synchronous writes were buffered and then lost](bugs/buffered-synchronous-writes.md)
 - [Buffered writes were committed after the loss or release of a lock on another file](bugs/buffered-writes-outlast-locks.md)
 - [`truncate` and `chmod` succeeded without changing any file](bugs/change-by-path-not-applied.md)
+- [A change of a replaced file was applied to its replacement](bugs/change-hits-replacement.md)
 - [A truncation that waited for buffered writes outlasted its lock](bugs/change-outlasts-lock-check.md)
 - [The history checker excused failures by stalls that had not happened](bugs/checker-invents-stalls.md)
 - [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
@@ -337,6 +338,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A live directory was listed as empty](bugs/moved-directory-marked-dead.md)
 - [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
 - [msync replaced another mount's appends with zeros](bugs/msync-zeroes-append.md)
+- [A rename between two links showed a false mtime of the directory](bugs/mtime-after-rename-between-links.md)
 - [A new leader forgot that space was low](bugs/new-leader-forgets-low-space.md)
 - [A new leader probes each open segment again, with a request per fragment](bugs/new-leader-probes-twice.md)
 - [A new leader's scans delay the writes that its predecessor left undecided](bugs/new-leader-scans-delay-writes.md)
@@ -551,7 +553,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`access(W_OK)` succeeds in a snapshot](bugs/writable-access-in-snapshot.md)
 - [`status` showed writable space while writes gave `no_space`](bugs/writable-space-too-early.md)
 - [In an outage, a write waited behind a page fault or an attribute change](bugs/write-behind-kernel-lock.md)
-- [A write from a mapping hung until the end of an outage](bugs/write-from-dropped-page.md)
+- [A write from a mapping hangs until the end of an outage](bugs/write-from-dropped-page.md)
 - [In an outage of 3 s, a write killed the reader of a mapped page](bugs/write-kills-mapping-reader.md)
 - [The default write depended on lease recovery](bugs/write-lease-default.md)
 - [Writes kept set-id bits](bugs/writes-kept-set-id-bits.md)
