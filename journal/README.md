@@ -462,6 +462,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A node could start only once on a full file system](bugs/second-start-on-full-disk.md)
 - [Two mounts locked the end of one file](bugs/seek-end-lock-at-old-size.md)
 - [A client kept a segment on a hung disk](bugs/segment-on-hung-disk.md)
+- [`sendfile` returned zeros for another mount's append](bugs/sendfile-of-appended-page.md)
 - [`sendfile` returned old bytes from a dirty page](bugs/sendfile-of-dirty-pages.md)
 - [`setxattr` by path gave `ESTALE` while the file was being replaced](bugs/setxattr-during-replacement.md)
 - [A pause of 8 s lost a lock](bugs/short-pause-loses-lock.md)

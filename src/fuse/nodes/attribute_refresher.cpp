@@ -118,11 +118,11 @@ Task<void> AttributeRefresher::run_discard(std::shared_ptr<MountNode> node,
   discard->finished.set();
 }
 
-Task<void> AttributeRefresher::raise_size(MountNode& node) {
+Task<void> AttributeRefresher::raise_size(MountNode& node, uint64_t max_size) {
   KernelAttributes& attributes = node.kernel_attributes;
   if (attributes.is_confirmed(attributes.get_change_count())) co_return;
   co_await wait_for_smaller_size(node, attributes.get_expected_size());
-  const uint64_t size = attributes.get_expected_size();
+  const uint64_t size = std::min(attributes.get_expected_size(), max_size);
   attributes.add_possible_size(size);
   co_await send_size(node, size);
   attributes.confirm_min_size(size);

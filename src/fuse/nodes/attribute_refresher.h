@@ -35,8 +35,9 @@ class AttributeRefresher {
   Task<Result<void>> discard_cached_pages(std::shared_ptr<MountNode> node, bool may_open_file);
   // Returns whether the next refresh has to wait for an exclusive holder of the root's lock.
   bool needs_root_lock() const;
-  // Raises the kernel's size to the recorded one. Unlike a refresh, it waits for no other request.
-  Task<void> raise_size(MountNode& node);
+  // Raises the kernel's size to the recorded one, or to `max_size` if that is smaller. Unlike a
+  // refresh, it waits for no other request.
+  Task<void> raise_size(MountNode& node, uint64_t max_size = UINT64_MAX);
   // Drops the cached pages. It waits neither for the commits of dirty ones nor for page reads.
   Task<void> drop_pages_without_commits(std::shared_ptr<MountNode> node);
   // Makes the kernel's size far too large until the next refresh, if that `is_needed`. The node

@@ -30,6 +30,20 @@ bool has_waiting_page_request(const MountNode& node) {
   return node.mapping.accesses.has_page_write() || node.mapping.accesses.has_blocked_page_read();
 }
 
+// sendfile(2) would return the zeros after `old_size` in the last page, so that page is dropped
+// first, unless that waits for another mount or exceeds `timeout`.
+Task<void> drop_last_page_and_raise_size(MountContext& context, MountNode& node, uint64_t old_size,
+                                         Duration timeout) {
+  const uint64_t size = node.kernel_attributes.get_expected_size();
+  if (old_size < size && !has_resize(context, node, size) && !has_waiting_page_request(node)) {
+    PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kRemoteChange,
+                                   {old_size, size});
+    co_await run_with_deadline(context.page_invalidator.invalidate_pages(node.node_id, change),
+                               context.get_time() + timeout);
+  }
+  co_await context.attribute_refresher.raise_size(node, size);
+}
+
 Task<Result<bool>> confirm_store_order() { co_return true; }
 
 }  // namespace
@@ -285,7 +299,9 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
     // AIO and io_uring reads need only a size that is not too small.
     if (!is_size_raised) {
       is_size_raised = (co_await load_attributes(*file, !has_attributes)).has_value();
-      if (is_size_raised) co_await context_.attribute_refresher.raise_size(*node);
+      if (is_size_raised)
+        co_await drop_last_page_and_raise_size(context_, *node, file->attributes.size,
+                                               lease_keeper_.get_watch_timeout(handle) / 2);
     }
     const bool is_resizing = has_resize(context_, *node, range.end);
     if (!is_resizing && !has_waiting_page_request(*node)) continue;
