@@ -35,3 +35,20 @@ The median p99 of the library is 7% higher, which is within the range of 0.6.0. 
 | Writing a frozen frame again | 13.7, 12.6, 15.1 | 10.6, 11.2, 10.5 |
 
 The medians of the p99 are within the ranges of 0.6.0. The median listing takes 29% longer. The heartbeats of watches were not measured with many mounts.
+
+## After the writers' claims
+
+`e01208b5` and `a908eecd`, with the workloads of the first table. The machine's speed varied between the pairs.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Library, p99 of a write | 10.6, 12.2, 10.1 | 8.3, 12.4, 12.2 |
+| Library, p50 | 4.5, 5.4, 5.0 | 4.4, 5.7, 5.5 |
+| Mounts, p99 of a write | 6.5, 13.6, 10.6 | 7.2, 15.9, 14.9 |
+| Writing a new frame | 5.6, 7.8, 6.8 | 6.5, 7.0, 7.2 |
+| Writing a frozen frame again | 11.0, 14.1, 12.7 | 10.7, 11.3, 11.1 |
+| First read of a frame | 3.7, 5.2, 4.1 | 4.6, 5.1, 4.2 |
+| `stat` | 0.60, 0.96, 0.70 | 0.87, 0.91, 0.96 |
+
+The median p99 is 15% higher for the library, and 40% higher through mounts, where it is higher in all three pairs. The ranges overlap, and the cause was not sought.
+A whole run takes 3% more CPU time.
