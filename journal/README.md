@@ -560,3 +560,4 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes kept set-id bits](bugs/writes-kept-set-id-bits.md)
 - [Wrong shards stayed in backups and after unverified rebuilds](bugs/wrong-shards-not-corrected.md)
 - [A removed ACL took effect again in copies on XFS](bugs/xfs-restored-removed-acl.md)
+- [`sendfile` and a small copy return zeros beside a truncation (open)](bugs/zeros-beside-truncation.md)

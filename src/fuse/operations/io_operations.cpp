@@ -23,6 +23,8 @@ namespace {
 constexpr size_t kMaxCopyBytes = 8 << 20;
 // The kernel's pipe has 16 pages, and an unaligned range spans one more than its length.
 constexpr size_t kMaxSingleSpliceBytes = 60 << 10;
+// A file that grows during each read of its last page must not starve that read.
+constexpr int kMaxPageReadCount = 4;
 constexpr Duration kSizeUpdateTimeout = 1s;
 // For the calls that do not have the deadline of a write.
 constexpr Duration kInvalidationTimeout = 10s;
@@ -119,8 +121,11 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   co_await wait_for_buffered_writes(*node);
   Buffer data;
   std::vector<FileExtent> extents;
+  bool is_outdated = false;
+  int read_count = 0;
   do {
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_page_read_start(context, *node, page_read, call));
+    const uint64_t initial_size = node->kernel_attributes.get_expected_size();
     QFS_CO_ASSIGN_OR_RETURN(
         data, co_await context.client.read_file(node->handle, offset, length, &extents));
     // With an inflated size, the kernel would take the zeros after the end of the file for data.
@@ -129,7 +134,11 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       QFS_CO_RETURN_IF_ERROR(
           co_await context.attribute_refresher.end_size_inflation_under_page_lock(node));
     }
-  } while (node->mapping.accesses.are_reads_suspended());
+    // The kernel may already have a size that was recorded during the read.
+    is_outdated = data.size() < length && node->kernel_attributes.get_expected_size() >
+                                              std::max(initial_size, offset + data.size());
+  } while (node->mapping.accesses.are_reads_suspended() ||
+           (is_outdated && ++read_count < kMaxPageReadCount));
   record_page_read(context, *node, offset, length, data.get_view(), extents);
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};

@@ -41,8 +41,15 @@ def find_zeroed_records(path, appends):
     return indexes
 
 
+def poll_size(path, appends):
+    while not appends.done():
+        path.stat()
+        time.sleep(0.001)
+
+
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="sendfile-of-appended-page")
-def test_sendfile_returns_no_zeros_for_the_appends_of_another_mount(start_cluster):
+@pytest.mark.parametrize("polls_size", [False, True], ids=["update", "stat"])
+def test_sendfile_returns_no_zeros_for_the_appends_of_another_mount(start_cluster, polls_size):
     cluster = start_cluster(node_count=14, mount_count=2)
     local_path, remote_path = (mount / "log" for mount in cluster.mounts)
     local_path.touch()
@@ -51,9 +58,39 @@ def test_sendfile_returns_no_zeros_for_the_appends_of_another_mount(start_cluste
     with ThreadPoolExecutor(3) as executor:
         appends = executor.submit(append_records, remote_path, 150)
         reads = [executor.submit(find_zeroed_records, local_path, appends) for _ in range(2)]
+        if polls_size:
+            poll_size(local_path, appends)
         indexes = set.union(*(read.result() for read in reads))
         durations = appends.result()
     # A late update can also raise the size for the next append.
     assert [index for index in indexes
             if max(durations[max(0, index - 1):index + 1]) < PAGE_TIMEOUT_SECONDS] == []
     check_known_issue(not indexes, f"zeroed_indexes={indexes}")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="zeros-beside-truncation")
+def test_sendfile_returns_no_zeros_beside_the_truncations_of_another_mount(start_cluster):
+    def rotate_log():
+        for _ in range(60):
+            append_records(remote_path, 2)
+            os.truncate(remote_path, 0)
+
+    cluster = start_cluster(node_count=14, mount_count=2)
+    local_path, remote_path = (mount / "log" for mount in cluster.mounts)
+    local_path.touch()
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", index, "--network-delay-ms", 2)
+    sender, receiver = socket.socketpair()
+    byte_values = set()
+    with sender, receiver, open_descriptor(local_path, os.O_RDONLY) as descriptor, \
+            ThreadPoolExecutor(3) as executor:
+        changes = [executor.submit(rotate_log) for _ in range(2)]
+        executor.submit(poll_size, local_path, changes[0])
+        while not changes[0].done():
+            if length := os.sendfile(sender.fileno(), descriptor, 0, 60000):
+                byte_values.update(receiver.recv(length, socket.MSG_WAITALL))
+            time.sleep(0.001)
+        for change in changes:
+            change.result()
+    assert byte_values - {0} == set(RECORD)
+    check_known_issue(0 not in byte_values, "sendfile returned zeros that nobody wrote")
