@@ -513,6 +513,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A slow sync of another group leaves writes unknown (reduced, open)](bugs/sync-of-another-group-leaves-writes-unknown.md)
 - [syncfs succeeded although buffered writes were lost](bugs/syncfs.md)
 - [The takeover socket gave `/dev/fuse` to a container](bugs/takeover-admitted-containers.md)
+- [Writes wait during a takeover (open)](bugs/takeover-pause.md)
 - [SIGTERM to an old mount process unmounted its successor](bugs/termination-unmounts-successor.md)
 - [The test packages did not install on a new machine](bugs/test-packages-conflict.md)
 - [Cluster tests raced with their set-up](bugs/tests-race-with-set-up.md)

@@ -9,3 +9,5 @@
 **Fix.** Each open records its session.
 
 **Test.** `test_write_is_refused_in_time_after_the_exit_of_the_opener`.
+
+**Cost.** One `getsid` per open.

@@ -22,3 +22,5 @@ Refusals with 3 or 4 failed nodes stay allowed, because a client's segment can t
 Two runs on 4 busy cores had no violation of the new rules. One had 17 partitions of up to 4 nodes. In those, clients that were not cut off had 2 unknown outcomes, both during a stall of 1.7 s.
 
 **Tests.** `test_exit_of_a_thread_does_not_hide_the_delay_of_others`, `test_failed_write_is_a_violation_or_a_counted_excuse`.
+
+**Cost.** None in the product.

@@ -9,3 +9,5 @@ Found by a model testing the mount, with 8 jobs on two mounts: 2% of the opens i
 
 The second cause was found by logging the node's state at each refusal; the first guess had been an `ESTALE` from CREATE.
 Such a call still waits 1 s for the other file's close. The test is `test_creation_succeeds`.
+
+**Cost.** None is known; it was not measured.

@@ -11,3 +11,5 @@ Found by a model testing the deadlines.
 **Not changed.** The preparation still stores the whole record once per branch, so such a move takes about 10 s. It does so in separate log entries, between which writes commit.
 
 **Test.** `test_move_into_a_deep_tree_fails_no_write`. It failed with `outcome_unknown` on 0.6.0; faster processors can hide that.
+
+**Cost.** None is known.

@@ -22,3 +22,7 @@ The object code has no fake frame there, and the test passes without the flag. T
 ## Tests
 
 `LocalVariablesOutliveTheThreadsThatRanTheFiber` gives the same fault on every run without the fix.
+
+## Cost
+
+None outside builds with AddressSanitizer.

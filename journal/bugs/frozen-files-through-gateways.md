@@ -29,3 +29,7 @@ The test is `test_smb_client_overwrites_a_frozen_file`.
 
 An SMB open with `MAXIMUM_ALLOWED` is refused too, although that client may only want to read.
 Admitting `O_RDWR` for Samba alone was considered, and not built. It needs another rule that recognizes a program, and the `ftruncate` could only recreate a file that no other descriptor of the gateway has open.
+
+## Cost
+
+NFS 3 workstations cannot lock a frozen file, and no gateway can overwrite one.

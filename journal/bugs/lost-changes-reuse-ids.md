@@ -15,3 +15,5 @@ Detecting the case without a flag was rejected: the only evidence is a stopped r
 Three rolled-back voters are outside the fault model.
 
 **Tests.** `tests/cluster/recovery/test_lost_changes_procedure.py`. Both tests failed without the new step.
+
+**Cost.** The procedure has one more step, and stops the clients.

@@ -10,3 +10,5 @@ It also unlinked the staged file before writing it, which a mount fences.
 
 Replacing every changed file by a whole copy would also cover a kill during the update, but would send 100 GB for one changed block.
 The test is `test_target_keeps_one_version_of_a_rewritten_file`.
+
+**Cost.** A directory target writes overwritten bytes twice.

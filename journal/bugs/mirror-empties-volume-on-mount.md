@@ -9,3 +9,5 @@ The test is `test_run_does_not_enter_a_volume_in_its_target`.
 
 A model testing that fix found that the steps before the comparison still changed files *below* such a volume, or below another mirror's target, because they open whole paths.
 Each directory of a path is now checked. The tests are `test_run_does_not_enter_a_volume_that_replaces_a_directory` and `test_run_keeps_the_mirror_of_a_nested_volume`.
+
+**Cost.** One `getxattr` per directory of the target.

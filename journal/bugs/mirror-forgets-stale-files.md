@@ -7,3 +7,5 @@ After such a failure, it now keeps every stale inode that it has not corrected, 
 
 Keeping all of them would copy the same files in every run while one directory keeps failing.
 The test is `test_run_after_the_failure_of_a_directory_has_the_replaced_file`, which fails a directory without an outage.
+
+**Cost.** After the failure of a directory, the next run can copy some files again.

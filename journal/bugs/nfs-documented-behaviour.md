@@ -8,3 +8,5 @@ Found by a model testing the gateways. The tests are in `test_nfs_documented_beh
 | A workstation would keep its listing of `.snapshots` | The directory's times were always 0 | On a gateway, they are the present time |
 
 The third was that [hard links](nfs-unprotected-hard-links.md) ignored `fs.protected_hardlinks`.
+
+**Cost.** Workstations do not cache the listing of `.snapshots`.

@@ -9,3 +9,5 @@
 **Fix.** It keeps them until the successor has opened them. The partition then decides whether the lock is valid.
 
 **Test.** `test_lock_holder_of_a_parked_mount_is_not_fenced_on_another_mount`.
+
+**Cost.** None is known.

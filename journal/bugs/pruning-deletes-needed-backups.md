@@ -9,3 +9,5 @@ Found by a model testing the operator's tools.
 
 A lock on the directory would be simpler, but would deadlock a script that runs under `flock DIRECTORY`.
 On NFS, the exclusive lock of a read-only descriptor is refused, so only the final check applies there.
+
+**Cost.** One `flock` per backup file.

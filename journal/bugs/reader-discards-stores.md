@@ -11,3 +11,5 @@
 **What remains.** The kernel writes dirty pages at any read or `close`. In the first 225 ms of an outage, that page write still has the usual timeout, and its loss is reported.
 
 **Test.** `test_stores_and_reads_of_a_mapping_outlast_an_outage`.
+
+**Cost.** None is known; it was not measured.

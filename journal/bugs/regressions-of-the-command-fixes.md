@@ -12,3 +12,5 @@ Found by a model that compared those fixes with 0.6.0 on real clusters. `test_re
 | The mount's unit failed with empty `OPTIONS` | Every empty option was refused | The options of `mount` may be empty |
 
 The same change makes `df` in a snapshot describe its volume instead of the root volume (`test_statfs_in_a_snapshot_describes_its_volume`).
+
+**Cost.** A run writes one probe file. An unreadable backup file keeps the older ones.

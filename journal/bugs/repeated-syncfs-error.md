@@ -7,3 +7,5 @@
 **Fix.** It returns each buffer's error once. The kernel's own record of errors passes the loss to each other descriptor, as `EIO`. If the mount could not store that record, every call still fails.
 
 **Test.** `test_syncfs_reports_a_write_to_a_deleted_file_once`.
+
+**Cost.** None is known.

@@ -18,3 +18,7 @@ Machines that already have matplotlib do not resolve that dependency again, so a
 ## Tests
 
 None in the suite. Both lists were installed on the new machine, in the order of `.ci/run`.
+
+## Cost
+
+One more test package.

@@ -11,3 +11,5 @@
 **Still open.** `truncate(2)` gives `ESTALE` if [both replacements are open on its mount](change-by-path-not-applied.md), because the kernel has not locked the file that the mount would truncate. Nothing was built for that.
 
 **Tests.** `test_truncating_open_gives_no_estale_beside_a_cleanup`. `test_truncate_by_path_succeeds_during_replacements_of_open_files` is expected to fail.
+
+**Cost.** None is known; it was not measured.

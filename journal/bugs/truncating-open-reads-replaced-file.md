@@ -16,3 +16,5 @@
 **Still open.** `fstat` and mappings belong to the kernel's inode, so they show the replaced file.
 
 **Tests.** `test_truncating_open_reads_nothing_during_replacements`. `test_truncating_open_has_size_0_during_replacements` is expected to fail.
+
+**Cost.** None is known; it was not measured.

@@ -8,3 +8,5 @@ Found by a model testing the operator's tools.
 | A complete backup file had no retention, and the error said "exists" | The directory's `fsync` failed after the rename, and the next attempt met the file | The rename is undone | `test_backup_whose_rename_is_not_durable_starts_again` |
 
 Keeping the shared hold after "exists" would have let `--resume` overwrite a tree that another program had created.
+
+**Cost.** None is known.

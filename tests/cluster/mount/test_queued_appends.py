@@ -90,6 +90,7 @@ def assert_queued_appends_meet_the_deadline(cluster, first_calls):
                  for index in range(3)]
     assert max(durations) > 0, "all queued appends were refused"
     assert statistics.median(durations) <= WRITE_DEADLINE_SECONDS, durations
+    assert max(durations) <= 2 * WRITE_DEADLINE_SECONDS, durations
 
 
 def test_queued_appends_keep_their_age_while_no_write_runs(slow_cluster):

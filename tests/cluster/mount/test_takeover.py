@@ -11,11 +11,13 @@ import socket
 import struct
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
@@ -23,6 +25,7 @@ from mount_support import (
 )
 from mount_variants import repeat_in_background
 from test_kernel_attributes import requires_root
+from test_quorum import WRITE_DEADLINE_SECONDS, time_write
 from test_related_mounts import is_file_reclaimed
 
 
@@ -276,6 +279,20 @@ def test_mount_continues_after_a_failed_takeover(mount, tmp_path):
         assert connection.recv(1) == b"S"
     assert os.write(descriptor, b"data") == 4
     assert mount.get_pid() == pid and is_process_running(pid)
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="writes wait while the successor loads the state")
+def test_write_meets_the_deadline_while_a_successor_loads_the_state(mount, remote):
+    descriptor = mount.open_file("file")
+    with connect_to_mount(mount) as connection:
+        assert connection.recv(1) == b"S"
+        # The mock successor needs as long as a real one for the state of a million inodes.
+        timer = threading.Timer(4, connection.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        error_number, seconds = time_write(descriptor, b"data")
+        timer.join()
+    assert (error_number, (remote / "file").read_bytes()) in [(0, b"data"), (errno.EIO, b"")]
+    check_known_issue(seconds <= WRITE_DEADLINE_SECONDS, f"the write took {seconds:.2f} s")
 
 
 def test_mount_of_another_cluster_is_not_taken_over(mount, start_cluster):

@@ -345,6 +345,23 @@ TEST_F(FileWatchTest, ChangeTakesOneMessagePerWatcherAndCausesNoElection) {
   EXPECT_EQ(find_replica(leader_index)->get_term(), term);
 }
 
+TEST_F(FileWatchTest, LeaderSendsFewerMessagesPerChangeThanTheFileHasWatchers) {
+  std::vector<std::shared_ptr<CountingObserver>> observers(300);
+  for (auto& observer : observers) {
+    WatchingClient& client = add_client();
+    observer = std::make_shared<CountingObserver>();
+    get_value(run_task(*client.client, client.watcher.watch_file(file, observer)));
+  }
+  simulator.run_for(3s);
+  const SimulatedHost& leader = cluster.get_host(wait_for_leader());
+  const uint64_t initial_send_count = leader.get_send_count();
+  get_value(run_task(writer, write_byte(file, 1)));
+  for (const auto& observer : observers) ASSERT_GE(observer->notification_count, 1);
+  const uint64_t send_count = leader.get_send_count() - initial_send_count;
+  check_known_issue(send_count < observers.size(), "the leader notifies each watcher itself",
+                    fmt::format("send_count={}", send_count));
+}
+
 TEST_P(FileWatchTest, SeriesOfWatchesNeedsOneLogEntryAndIsKnownToTheNextLeader) {
   std::vector<FileHandle> handles;
   while (handles.size() < 30) handles.push_back(create_file(std::to_string(handles.size())));
