@@ -14,7 +14,7 @@ On Linux 6.1, a lookup that failed in an outage detached the mounts below that n
 
 Polling stops 30 s after the last request. A replaced file is retained for 8 s, so one that is bound and replaced at once is still found, by its last name.
 
-**Limits.** A file with several hard links is missed if another of its names is looked up before the next poll. So is a namespace without a process.
+**Limits.** A file with several hard links is missed if another of its names is looked up before the next poll. So is a namespace without a process, [on older kernels](../bugs/bind-mount-without-process.md).
 
 **Tests.** `test_related_mounts.py`. Its nested mount needs an old kernel to fail: it failed on Debian's 6.1.197 under QEMU before the change.
 Afterwards the emulated nodes were too slow for its set-up, so the same steps ran from a script against nodes outside the virtual machine, and kept the mount.

@@ -8,6 +8,7 @@
 #include <filesystem>
 
 #include "mount_table/mount_table.h"
+#include "mount_table/namespace_mounts.h"
 
 namespace quorumfs {
 namespace {
@@ -55,6 +56,11 @@ RelatedMounts RelatedMounts::read_from_kernel(dev_t device_number) {
     if (!table.empty()) known_views.insert(view);
     add_table(table, device_number, mounts);
   }
+  std::set<std::string> complete_namespaces;
+  for (const auto& [mount_namespace, root] : known_views) {
+    if (root == "/") complete_namespaces.insert(mount_namespace);
+  }
+  mounts.roots.merge(list_roots_in_other_namespaces(device_number, complete_namespaces));
   return mounts;
 }
 

@@ -10,7 +10,8 @@ namespace quorumfs {
 
 // The mounts of one file system and those on it, in all mount namespaces that have a process.
 struct RelatedMounts {
-  // It reads only /proc, which takes a few microseconds per process.
+  // It takes a few microseconds per process, and accesses no mount. `roots` also gets the mounts of
+  // the other namespaces, where the kernel lists those.
   static RelatedMounts read_from_kernel(dev_t device_number);
   // Only the mounts that are visible to the thread.
   static RelatedMounts read_from_thread(dev_t device_number, pid_t thread_id);
