@@ -12,6 +12,20 @@ namespace {
 
 using Flag = std::optional<bool> AttributeChanges::*;
 
+// A file as it was when it got the attribute. Compaction would change its version.
+struct UnfrozenFile {
+  FileHandle handle;
+  uint64_t size = 0;
+  int64_t mtime_ns = 0;
+};
+
+// The writer of a later change decides about the freeze, and refuses it if it has failed.
+Task<Result<FileAttributes>> freeze_if_unchanged(Client& client, UnfrozenFile file) {
+  QFS_CO_ASSIGN_OR_RETURN(FileAttributes current, co_await client.get_attributes(file.handle));
+  if (current.size != file.size || current.mtime_ns != file.mtime_ns) co_return current;
+  co_return co_await client.get_writer_registry().freeze_idle_file(file.handle);
+}
+
 // Sets or clears a flag that new regular files and directories inherit from their directory.
 template <Flag kFlag>
 class InheritedFlagCommand final : public FileCommand {
@@ -37,7 +51,7 @@ class InheritedFlagCommand final : public FileCommand {
     const auto freeze_file = [&](size_t index) -> Task<Result<void>> {
       const Result<FileAttributes> result = co_await retry_while_overloaded(
           client.get_runtime(),
-          [&] { return client.get_writer_registry().freeze_idle_file(unfrozen_files_[index]); });
+          [&] { return freeze_if_unchanged(client, unfrozen_files_[index]); });
       if (!result && !has_error(result, ErrorCode::kFileGone)) co_return Failure(result.error());
       co_return {};
     };
@@ -68,7 +82,7 @@ class InheritedFlagCommand final : public FileCommand {
         co_await client.set_attributes({visited.entry.inode_id, 0}, changes);
     if (changes.is_write_once == true && options_.is_recursive && result &&
         result->needs_writer_registration()) {
-      unfrozen_files_.push_back(result->handle);
+      unfrozen_files_.push_back({result->handle, result->size, result->mtime_ns});
     }
     // A tree can contain published ones.
     if (has_error(result, ErrorCode::kNotPermitted) && visited.parent != nullptr)
@@ -85,7 +99,7 @@ class InheritedFlagCommand final : public FileCommand {
   std::string state_;
   std::vector<std::string> paths_;
   TreeOptions options_;
-  std::vector<FileHandle> unfrozen_files_;
+  std::vector<UnfrozenFile> unfrozen_files_;
 };
 
 const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_buffered>> kBuffering{

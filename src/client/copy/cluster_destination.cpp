@@ -5,6 +5,7 @@
 #include "cluster/namespace_repair_state.h"
 #include "common/log.h"
 #include "common/posix_acl.h"
+#include "protocol/claim_timing.h"
 #include "protocol/writer_timing.h"
 
 namespace quorumfs {
@@ -12,6 +13,7 @@ namespace {
 
 constexpr Duration kRepairWaitTimeout = 10min;
 constexpr Duration kRepairPollInterval = 1s;
+constexpr Duration kFreezeRetryInterval = 200ms;
 
 InodeTemplate make_inode_template(const CopiedMetadata& metadata, InodeTemplate default_inode) {
   const FileAttributes& attributes = metadata.attributes;
@@ -113,7 +115,8 @@ Task<Result<void>> ClusterDestination::write_chunk(FileHandle handle, uint64_t o
 }
 
 Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
-                                                      const CopiedMetadata& metadata) {
+                                                      const CopiedMetadata& metadata,
+                                                      Duration freeze_timeout) {
   if (!metadata.is_preserved) co_return {};
   if (options_.removes_other_attributes) {
     QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await client_.list_extended_attributes(handle));
@@ -148,11 +151,20 @@ Task<Result<void>> ClusterDestination::apply_metadata(FileHandle handle,
   QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes copy,
                           co_await client_.set_attributes(handle, changes));
-  if (options_.preserves_flags && attributes.is_frozen && copy.needs_writer_registration()) {
+  if (!options_.preserves_flags || !attributes.is_frozen || !copy.needs_writer_registration())
+    co_return {};
+  Runtime& runtime = client_.get_runtime();
+  WriterRegistry& writers = client_.get_writer_registry();
+  const Deadline deadline = runtime.get_time() + freeze_timeout;
+  while (true) {
     QFS_CO_RETURN_IF_ERROR(co_await authorize_change());
-    QFS_CO_RETURN_IF_ERROR(co_await client_.get_writer_registry().freeze_idle_file(handle));
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file, co_await writers.freeze_idle_file(handle));
+    if (!file.needs_writer_registration() || runtime.get_time() >= deadline) co_return {};
+    // A write has registered this client if another one has set the attribute during the copy.
+    writers.add_writer(handle, Registration::kPossible);
+    writers.remove_writer(handle);
+    co_await runtime.sleep_for(kFreezeRetryInterval);
   }
-  co_return {};
 }
 
 Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
@@ -175,9 +187,8 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
     co_return file;
   };
   const auto initialize = [&](FileHandle handle) -> Task<Result<void>> {
-    // With `preserves_flags`, the claim would prevent the freeze of apply_metadata().
     FileClaim writer_claim;
-    if (!write_once_file && !options_.preserves_flags)
+    if (!write_once_file)
       writer_claim = client_.claim_file({handle.inode_id, kWriterClaimGeneration});
     uint64_t written_end = 0;
     const auto store_chunk = [&](uint64_t offset, Buffer chunk) {
@@ -191,7 +202,10 @@ Task<Result<InodeId>> ClusterDestination::store_file(DestinationEntry entry,
     }
     if (options_.check_written_file)
       QFS_CO_RETURN_IF_ERROR(co_await options_.check_written_file(handle.inode_id));
-    co_return co_await apply_metadata(handle, metadata);
+    // The claim prevents a freeze until its release is reported.
+    const Duration freeze_timeout = writer_claim ? kUnclaimedFileRetention : 0s;
+    writer_claim.reset();
+    co_return co_await apply_metadata(handle, metadata, freeze_timeout);
   };
   Result<InodeId> result = co_await replace_entry(entry, create, initialize);
   if (write_once_file) {

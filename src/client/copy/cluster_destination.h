@@ -42,7 +42,9 @@ class ClusterDestination : public TreeDestination {
       : client_(client), writer_(client.get_runtime()), options_(std::move(options)) {}
 
   Task<Result<void>> write_chunk(FileHandle handle, uint64_t offset, Buffer chunk);
-  Task<Result<void>> apply_metadata(FileHandle handle, const CopiedMetadata& metadata);
+  // It repeats a freeze that a writer prevents, for `freeze_timeout`.
+  Task<Result<void>> apply_metadata(FileHandle handle, const CopiedMetadata& metadata,
+                                    Duration freeze_timeout = 0s);
 
   bool needs_ordered_writes() const override { return false; }
   Task<Result<InodeId>> store_file(DestinationEntry entry, CopiedMetadata metadata,

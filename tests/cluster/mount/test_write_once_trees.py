@@ -265,6 +265,55 @@ def test_recursive_command_skips_a_file_that_was_opened_before(shared_cluster, s
     assert put.returncode == 0
 
 
+def test_recursive_command_skips_the_file_of_a_writer_that_is_killed_meanwhile(
+    shared_cluster, shared_directories
+):
+    directory = shared_directories[0]
+    for name in ("complete", "partial"):
+        (directory / name).write_bytes(b"old")
+    with subprocess.Popen([BINARY, "write-once", "--config", shared_cluster.config_path, "-r", "on",
+                           f"/{directory.name}"]) as command:
+        wait_until(lambda: os.getxattr(directory / "partial", "quorumfs.write_once") == b"1")
+        subprocess.run(["sh", "-c", "exec >partial; printf new; kill -KILL $$"], cwd=directory)
+    assert command.returncode == 0
+    assert (directory / "partial").read_bytes() == b"new"
+    assert [file.name for file in directory.iterdir() if is_frozen(file)] == ["complete"]
+
+
+@pytest.mark.parametrize("runs_command", [True, False])
+def test_slow_restore_freezes_its_file_only_when_it_is_complete(start_cluster, runs_command):
+    def set_disk_delay(delay_ms):
+        for index in range(cluster.node_count):
+            cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", delay_ms)
+
+    cluster = start_cluster(node_count=14)
+    source, copy = cluster.mounts[0] / "show/frame", cluster.mounts[0] / "copy"
+    cluster.run_command("volume", "create", "/show")
+    cluster.run_command("write-once", "on", "/show")
+    with open_descriptor(source, os.O_WRONLY | os.O_CREAT) as descriptor:
+        for index in range(1000):
+            os.pwrite(descriptor, b"data", index << 26)
+    wait_until(lambda: is_frozen(source))
+    cluster.run_command("snapshot", "create", "/show", "monday")
+    set_disk_delay(50)
+    with subprocess.Popen([BINARY, "snapshot", "restore", "--config", cluster.config_path, "/show",
+                           "monday", "frame", "/copy"]) as restore:
+        wait_until(lambda: copy.exists() and copy.stat().st_size > 0)
+        # Exceeds the time after which a claim is reported.
+        time.sleep(3)
+        restore.send_signal(signal.SIGSTOP)
+        try:
+            set_disk_delay(0)
+            assert copy.stat().st_size < source.stat().st_size
+            if runs_command:
+                cluster.run_command("write-once", "-r", "on", "/copy")
+            assert not is_frozen(copy)
+        finally:
+            restore.send_signal(signal.SIGCONT)
+    assert restore.returncode == 0
+    assert copy.stat().st_size == source.stat().st_size and is_frozen(copy)
+
+
 def test_pages_from_before_the_freeze_are_not_served(directories):
     first, second = (directory / "frame" for directory in directories)
     with open_descriptor(first, os.O_WRONLY | os.O_CREAT | os.O_DSYNC) as writer:
