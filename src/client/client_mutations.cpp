@@ -28,13 +28,23 @@ std::vector<InodeId> list_parent_directories(const proto::MutationRequest& reque
   }
 }
 
+// A rename between two names of one inode changes nothing, and has the response of one that does.
+bool may_be_rename_to_same_inode(const proto::MutationRequest& request,
+                                 const proto::MutationResponse& response) {
+  const proto::RenameEntry& rename = request.rename_entry();
+  return request.has_rename_entry() &&
+         (response.attributes().link_count() > 1 ||
+          (rename.source_directory_id() == rename.target_directory_id() &&
+           rename.source_name() == rename.target_name()));
+}
+
 void update_parent_directories(MetadataCache& cache, const proto::MutationRequest& request,
                                const proto::MutationResponse& response) {
   if (request.has_create_inode() && (!response.is_created() || request.create_inode().is_unnamed()))
     return;
   for (const InodeId directory_id : list_parent_directories(request)) {
     // A subdirectory also changes the link count.
-    if (S_ISDIR(response.attributes().mode())) {
+    if (S_ISDIR(response.attributes().mode()) || may_be_rename_to_same_inode(request, response)) {
       cache.erase_directory_attributes(directory_id);
     } else {
       cache.set_modification_time(directory_id, response.attributes().ctime_ns());

@@ -2,15 +2,10 @@
 
 import os
 
-import pytest
-
-from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="mtime-after-rename-between-links")
 def test_rename_between_links_keeps_the_mtime_of_the_directory(shared_cluster, shared_directories):
-    """The issue needs the mount's cached attributes, which can expire first."""
     client = quorumfs.FileSystem(shared_cluster.config_path)
     root = shared_directories[0]
     (root / "shot").mkdir()
@@ -23,4 +18,4 @@ def test_rename_between_links_keeps_the_mtime_of_the_directory(shared_cluster, s
     actual_ns = (root / "shot").stat().st_mtime_ns
     assert client.stat(f"{root.name}/shot").mtime_ns == expected_ns
     assert (root / "shot/frame").samefile(root / "second")
-    check_known_issue(actual_ns == expected_ns, f"mtime_ns={actual_ns}, expected {expected_ns}")
+    assert actual_ns == expected_ns
