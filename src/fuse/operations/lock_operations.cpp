@@ -64,14 +64,17 @@ Task<Result<FileLock>> resolve_lock_range(KernelRequest& request, uint64_t open_
   QFS_CO_RETURN_IF_ERROR(check_lock_range(*node, lock));
   if (lock.is_flock || context.open_files.at(open_handle).watch || node->mapping.has_final_pages)
     co_return lock;
-  // An unlock must not fail in an outage. The grant has refreshed the kernel's size.
-  if (lock.type == LockType::kUnlocked) co_return lock;
   const std::optional<int64_t> offset =
       co_await read_lock_offset_from_end(context.caller_inspector, request.get_caller().pid);
   if (!offset) co_return lock;
   co_await wait_for_buffered_writes(*node);
-  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                          co_await context.client.get_attributes(node->handle));
+  const bool is_unlock = lock.type == LockType::kUnlocked;
+  std::optional<Result<FileAttributes>> result =
+      co_await run_with_deadline(context.client.get_attributes(node->handle),
+                                 is_unlock ? context.get_time() + kReleaseTimeout : kNoDeadline);
+  // An unlock must not fail in an outage. The grant has refreshed the kernel's size.
+  if (!result || (is_unlock && !*result)) co_return lock;
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, std::move(*result));
   const uint64_t begin = attributes.size + *offset;
   if (begin > INT64_MAX) {
     co_return make_error(ErrorCode::kInvalidArgument, "offset={} from size={} is out of bounds",

@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import struct
+import threading
 from pathlib import Path
 
 import pytest
@@ -177,13 +178,30 @@ def test_lock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths, 
         fcntl.lockf(second, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue unlock-at-old-size")
 def test_unlock_of_a_write_only_descriptor_is_relative_to_the_current_size(paths):
     with open_descriptor(paths[0], os.O_WRONLY) as first, \
             open_descriptor(paths[1], os.O_WRONLY) as second:
         fcntl.lockf(first, fcntl.LOCK_EX)
         os.ftruncate(second, 100)
         fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
+        length = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))[3]
+    assert length == 100
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue unlock-at-old-size")
+def test_unlock_during_an_outage_is_relative_to_the_current_size(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=2, arguments=["--partitions", 1])
+    with open_descriptor(cluster.mounts[0] / "log", os.O_WRONLY | os.O_CREAT) as first, \
+            open_descriptor(cluster.mounts[1] / "log", os.O_WRONLY) as second:
+        os.ftruncate(first, 1)
+        fcntl.lockf(first, fcntl.LOCK_EX)
+        os.ftruncate(second, 100)
+        cluster.pause_nodes(range(14))
+        resumption = threading.Timer(2, cluster.resume_nodes, [range(14)])
+        resumption.start()
+        fcntl.lockf(first, fcntl.LOCK_UN, 0, 0, os.SEEK_END)
+        resumption.join()
         query = struct.pack(FLOCK_FORMAT, fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
         length = struct.unpack(FLOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, query))[3]
     assert length in (1, 100)
