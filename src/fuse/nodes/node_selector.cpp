@@ -184,6 +184,11 @@ void NodeSelector::record_change_lookup(pid_t thread_id, std::optional<ChangeLoo
   update_thread(thread_id, now).change_lookup = std::move(lookup);
 }
 
+std::optional<NodeSelector::ChangeLookup> NodeSelector::find_change_lookup(pid_t thread_id) const {
+  const auto thread = threads_.find(thread_id);
+  return thread == threads_.end() ? std::nullopt : thread->second.change_lookup;
+}
+
 std::optional<NodeSelector::ChangeLookup> NodeSelector::take_change_lookup(pid_t thread_id,
                                                                            TimePoint now) {
   return std::exchange(update_thread(thread_id, now).change_lookup, std::nullopt);

@@ -87,6 +87,7 @@ class NodeSelector {
   };
   // Call it for each successful lookup, with nullopt for those of other calls.
   void record_change_lookup(pid_t thread_id, std::optional<ChangeLookup> lookup, TimePoint now);
+  std::optional<ChangeLookup> find_change_lookup(pid_t thread_id) const;
   std::optional<ChangeLookup> take_change_lookup(pid_t thread_id, TimePoint now);
   auto get_state_fields() { return std::tie(threads_); }
 

@@ -139,9 +139,7 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
         is_change_by_path(co_await context.caller_inspector.read_system_call(thread_id));
   }
   if (!is_file_gone || !follows_lookup) co_return attributes;
-  // A cached entry may name a file that was gone before the call.
-  if (context.options.attribute_timeout > 0s && node.dentry.may_have_cached_entry &&
-      !follows_repeated_lookup)
+  if (!follows_repeated_lookup && co_await may_follow_cached_entry(request, node))
     co_return attributes;
 
   // The file was replaced after this call's lookup.

@@ -232,11 +232,7 @@ KernelRequest::Handler handle_statfs(KernelRequest& request, fuse_ino_t node_id)
 // kFileGone, it may then use generation 0, because a recreation keeps the extended attributes.
 Task<bool> follows_own_lookup(KernelRequest& request, const MountNode& node) {
   MountContext& context = request.get_context();
-  // A cached entry may name a file that was gone before the call.
-  if (!S_ISREG(node.mode) ||
-      (context.options.attribute_timeout > 0s && node.dentry.may_have_cached_entry)) {
-    co_return false;
-  }
+  if (!S_ISREG(node.mode) || co_await may_follow_cached_entry(request, node)) co_return false;
   co_return is_extended_attribute_call_by_path(
       co_await context.caller_inspector.read_system_call(request.get_caller().pid));
 }

@@ -9,20 +9,32 @@ Failure make_replacement_error() {
   return make_error(ErrorCode::kFileGone, "the file was replaced after its lookup");
 }
 
+Task<bool> is_own_lookup(KernelRequest& request, const MountNode& node,
+                         std::optional<NodeSelector::ChangeLookup> lookup) {
+  if (!lookup || lookup->node_id != node.node_id || lookup->entry != node.dentry.key)
+    co_return false;
+  CallerInspector& inspector = request.get_context().caller_inspector;
+  // A bind mount or a path in /proc reaches the node without a lookup.
+  const SystemCall call = co_await inspector.read_system_call(request.get_caller().pid);
+  if (call != lookup->call) co_return false;
+  co_return co_await read_changed_path(inspector, call) == lookup->path;
+}
+
 }  // namespace
+
+Task<bool> may_follow_cached_entry(KernelRequest& request, const MountNode& node) {
+  MountContext& context = request.get_context();
+  if (context.options.attribute_timeout == 0s || !node.dentry.may_have_cached_entry)
+    co_return false;
+  co_return !co_await is_own_lookup(
+      request, node, context.node_selector.find_change_lookup(request.get_caller().pid));
+}
 
 Task<Result<std::string>> find_resolved_name(KernelRequest& request, const MountNode& node) {
   MountContext& context = request.get_context();
-  const pid_t thread_id = request.get_caller().pid;
-  const auto lookup = context.node_selector.take_change_lookup(thread_id, context.get_time());
-  if (!lookup || lookup->node_id != node.node_id || lookup->entry != node.dentry.key)
-    co_return make_replacement_error();
-  // A bind mount or a path in /proc reaches the node without a lookup.
-  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
-  if (call != lookup->call ||
-      co_await read_changed_path(context.caller_inspector, call) != lookup->path) {
-    co_return make_replacement_error();
-  }
+  const auto lookup =
+      context.node_selector.take_change_lookup(request.get_caller().pid, context.get_time());
+  if (!lookup || !co_await is_own_lookup(request, node, lookup)) co_return make_replacement_error();
   co_return lookup->name;
 }
 

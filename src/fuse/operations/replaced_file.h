@@ -5,6 +5,9 @@
 
 namespace quorumfs {
 
+// Returns whether the request's call may have found `node` by a cached entry, which can name a file
+// that was gone before the call.
+Task<bool> may_follow_cached_entry(KernelRequest& request, const MountNode& node);
 // Returns the name under which the request's call has found `node`.
 // Errors: kFileGone if the kernel must resolve the path again.
 Task<Result<std::string>> find_resolved_name(KernelRequest& request, const MountNode& node);

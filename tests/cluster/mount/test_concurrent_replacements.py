@@ -2,8 +2,10 @@
 
 import collections
 import errno
+import fcntl
 import os
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,8 +15,19 @@ from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from library_support import quorumfs
 from mount_support import make_isolation_script, open_descriptor
-from mount_variants import repeat_in_background
+from mount_variants import mount_directory, repeat_in_background
 from test_kernel_attributes import requires_root
+
+NS_MNT_GET_PREV = 0x8010B70C
+# Runs its arguments with a seccomp filter that gives ENOSYS for listmount(2), as old kernels do.
+WITHOUT_LISTMOUNT = [sys.executable, "-c", """
+import ctypes, os, struct, sys
+instructions = [(0x20, 0, 0, 0), (0x15, 0, 1, 458), (6, 0, 0, 0x50000 | 38), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *row) for row in instructions))
+program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+assert ctypes.CDLL(None).prctl(22, 2, program, 0, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])
+"""]
 
 
 def count_errors(function, duration=5):
@@ -45,6 +58,24 @@ def test_setxattr_by_path_succeeds_during_replacements(shared_directories):
         counts = count_errors(lambda: os.setxattr(local / "file", "user.tag", b"1"))
     assert set(counts) <= {"success", "ESTALE"} and counts["ESTALE"] < counts["success"]
     check_known_issue(counts["ESTALE"] == 0, str(counts))
+
+
+@pytest.mark.parametrize("change", [
+    lambda path: path.chmod(0o644), lambda path: os.setxattr(path, "user.tag", b"1"),
+], ids=["chmod", "setxattr"])
+def test_change_by_path_succeeds_during_replacements_with_cached_entries(
+    shared_cluster, shared_directories, change
+):
+    def replace_file():
+        path = remote / str(os.getpid())
+        os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644))
+        path.rename(remote / "file")
+
+    remote = shared_directories[1]
+    with mount_directory(shared_cluster, remote, "attribute_timeout_ms=1000") as local, \
+            repeat_in_background(replace_file, 4):
+        counts = count_errors(lambda: change(local / "file"), duration=2)
+    assert set(counts) == {"success"}, counts
 
 
 def test_truncating_open_gives_no_estale_beside_a_cleanup(shared_directories):
@@ -141,10 +172,7 @@ def test_parent_follows_a_move_while_the_old_parent_changes(shared_directories):
     check_known_issue(parent_name == "new", f"parent_name={parent_name}")
 
 
-@requires_root
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue bind-mount-without-process")
-def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
-    local, remote = shared_directories
+def read_replaced_file_in_a_persistent_namespace(local, remote, tmp_path):
     (local / "file").write_text("old")
     (tmp_path / "target").touch()
     script = (f"{make_isolation_script(local.parent)}; "
@@ -161,7 +189,32 @@ def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories
             result = subprocess.run(["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}",
                                      "cat", tmp_path / "target"], capture_output=True, text=True)
     assert result.stdout == "old" or "Stale file handle" in result.stderr, result.stderr
-    check_known_issue(result.stdout == "old", result.stderr)
+    return result.stdout
+
+
+def may_list_mount_namespaces():
+    with open_descriptor("/proc/self/ns/mnt", os.O_RDONLY) as namespace:
+        try:
+            os.close(fcntl.ioctl(namespace, NS_MNT_GET_PREV, bytearray(16)))
+        except OSError as error:
+            return error.errno == errno.ENOENT
+    return True
+
+
+@requires_root
+def test_bind_mounted_file_survives_in_a_persistent_namespace(shared_directories, tmp_path):
+    if not may_list_mount_namespaces():
+        pytest.skip("the kernel does not list mount namespaces for this process")
+    assert read_replaced_file_in_a_persistent_namespace(*shared_directories, tmp_path) == "old"
+
+
+@requires_root
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue bind-mount-without-process")
+def test_bind_mounted_file_survives_without_listmount(shared_cluster, shared_directories, tmp_path):
+    remote = shared_directories[1]
+    with mount_directory(shared_cluster, remote, "rw", WITHOUT_LISTMOUNT) as local:
+        contents = read_replaced_file_in_a_persistent_namespace(local, remote, tmp_path)
+    check_known_issue(contents == "old", "the read gives ESTALE")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue contended-truncating-opens")
