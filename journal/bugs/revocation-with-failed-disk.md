@@ -11,3 +11,17 @@
 **Cost.** None. A node whose first disk hangs, or whose disks all fail, is still named.
 
 **Test.** `NodeWithAFailedFirstDiskStoresARevocation`.
+
+## A hung second disk
+
+**Found by** a model reading that fix. A simulation reproduced it.
+
+**Symptom.** The first disk was full for a few seconds while the second hung. The node then stored no map, although the first had space again, and `credential revoke` timed out.
+
+**Cause.** The write to the second disk kept the mutex of all writes of the map.
+
+**Fix.** A write to another disk than the first runs in its own task. A save waits 5 s for it, and skips a disk whose earlier write is unfinished.
+
+**Cost.** If the first disk fails and the next needs over 5 s, that save fails or uses the third. The write still finishes, and counts for the next save.
+
+**Test.** `HungSecondDiskDoesNotBlockTheMapOfTheFirst`.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMinSaveInterval = 1s;
 constexpr Duration kRetryDelay = 30s;
+constexpr Duration kFallbackTimeout = 5s;
 
 // Errors: kUnsupportedVersion.
 Result<void> install_stored_map(Disk& disk, ClusterView& view) {
@@ -25,7 +26,9 @@ Result<void> install_stored_map(Disk& disk, ClusterView& view) {
 }  // namespace
 
 MapCache::MapCache(Runtime& runtime, std::vector<Disk*> disks, ClusterView& view)
-    : runtime_(runtime), disks_(std::move(disks)), view_(view), scope_(runtime) {}
+    : runtime_(runtime), disks_(std::move(disks)), view_(view), scope_(runtime) {
+  for (size_t index = 1; index < disks_.size(); ++index) fallback_writes_.emplace_back(runtime);
+}
 
 Result<void> MapCache::load_map() {
   QFS_RETURN_IF_ERROR(install_stored_map(*disks_.front(), view_));
@@ -41,13 +44,28 @@ Task<Result<void>> MapCache::save_map() {
   const std::optional<Semaphore::Permit> permit = co_await file_mutex_.acquire();
   const std::shared_ptr<const proto::ClusterMap> map = view_.get_map();
   if (map->version() == saved_version_) co_return {};
-  Result<void> result;
-  for (Disk* disk : disks_) {
-    result = co_await disk->run([&] { return write_record_file(*disk, kMapPath, *map); });
-    if (result) break;
+  const Result<void> result = co_await write_map(*disks_.front(), map);
+  if (result) co_return {};
+  for (size_t index = 1; index < disks_.size(); ++index) {
+    TaskScope& write = fallback_writes_[index - 1];
+    if (write.get_task_count() > 0) continue;
+    write.spawn(write_fallback_map(*disks_[index], map));
+    co_await write.join(runtime_.get_time() + kFallbackTimeout);
+    if (map->version() == saved_version_) co_return {};
   }
-  if (result) saved_version_ = map->version();
   co_return result;
+}
+
+Task<Result<void>> MapCache::write_map(Disk& disk, std::shared_ptr<const proto::ClusterMap> map) {
+  QFS_CO_RETURN_IF_ERROR(
+      co_await disk.run([&] { return write_record_file(disk, kMapPath, *map); }));
+  // A write to a disk that hung can finish after that of a newer map.
+  saved_version_ = std::max(saved_version_, map->version());
+  co_return {};
+}
+
+Task<void> MapCache::write_fallback_map(Disk& disk, std::shared_ptr<const proto::ClusterMap> map) {
+  std::ignore = co_await write_map(disk, std::move(map));
 }
 
 Task<void> MapCache::save_new_versions() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "cluster/cluster_view.h"
 #include "io/disk/disk.h"
 #include "io/runtime/task_scope.h"
@@ -18,9 +20,12 @@ class MapCache {
   // background. A damaged file is ignored. Blocks. Errors: kUnsupportedVersion.
   Result<void> load_map();
   // Returns once the view's present map is durable on the first disk that accepts it.
+  // Errors: that of the first disk.
   Task<Result<void>> save_map();
 
  private:
+  Task<Result<void>> write_map(Disk& disk, std::shared_ptr<const proto::ClusterMap> map);
+  Task<void> write_fallback_map(Disk& disk, std::shared_ptr<const proto::ClusterMap> map);
   Task<void> save_new_versions();
 
   Runtime& runtime_;
@@ -28,6 +33,8 @@ class MapCache {
   ClusterView& view_;
   uint64_t saved_version_ = 0;
   Semaphore file_mutex_{1};
+  // One for each disk after the first, so that a hung disk does not keep `file_mutex_`.
+  std::deque<TaskScope> fallback_writes_;
   TaskScope scope_;
 };
 

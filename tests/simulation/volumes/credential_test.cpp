@@ -280,6 +280,17 @@ TEST_F(TwoDiskCredentialTest, NodeWithAFailedFirstDiskStoresARevocation) {
   EXPECT_EQ(get_node_error(node_index, kGetNodeTime), ErrorCode::kUnauthenticated);
 }
 
+TEST_F(TwoDiskCredentialTest, HungSecondDiskDoesNotBlockTheMapOfTheFirst) {
+  SimulatedHost& host = cluster.get_host(cluster.get_node_count() - 1);
+  const uint64_t capacity_bytes = get_value(host.get_disk(0).get_usage()).capacity_bytes;
+  host.get_disk(0).set_capacity(0);
+  host.get_disk(1).set_hung(true);
+  connect_guest({});
+  simulator.run_for(3s);
+  host.get_disk(0).set_capacity(capacity_bytes);
+  EXPECT_TRUE(is_ok(revoke_name("guest")));
+}
+
 TEST_F(CredentialTest, MapOfAClientHasOnlyItsOwnCredential) {
   connect_guest({{"/show"}});
   add_credential("secret project", {{"/other"}});
