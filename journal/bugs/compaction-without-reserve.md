@@ -15,7 +15,7 @@ Found by a model testing stored data, as the lasting effect of [rewrites without
 | A reader with old extents restarts only if the whole segment is gone | The owner waits for the default timeout of a read. This also covers mounts of 0.6.0 |
 | A node of 0.6.0 lacks the request | The owner checks each node's version. The log and the stored formats are unchanged, so recovery needs no finalization |
 
-**Rejected.** Writing beyond `storage.capacity_bytes` or into the journal's headroom: a real disk has no more space. Swapping with fewer than 14 shards would undo the promise of four losses.
+**Rejected.** Writing beyond `storage.capacity_bytes` or into the journal's headroom: a real disk has no more space. That was [wrong](packed-garbage-without-reserve.md). Swapping with fewer than 14 shards would undo the promise of four losses.
 
 **Wrong guess.** That a lack of space always gives `no_space`. A dead node counted as one with a reserve, so a repair that fit on no node was never freed. The new test for that case found it.
 

@@ -104,7 +104,7 @@ bool is_out_of_service(const proto::NodeRecord& node) {
 }
 
 Tier get_tier(const proto::NodeRecord& node, const PlacementRequest& request) {
-  if (request.may_use_reserve ? node.is_reserve_exhausted()
+  if (request.may_use_reserve ? node.is_reserve_exhausted() && !request.may_use_headroom
                               : node.is_full() || request.full_nodes.contains(node.node_id())) {
     return Tier::kFull;
   }
@@ -192,9 +192,13 @@ Selection select_members(std::vector<Candidate> sorted_candidates, int stall_rac
 
 }  // namespace
 
-bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
+bool is_node_in_service(const proto::NodeRecord& node) {
   return node.has_storage_role() && node.state() == proto::NODE_STATE_UP &&
-         !is_out_of_service(node) &&
+         !is_out_of_service(node);
+}
+
+bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve) {
+  return is_node_in_service(node) &&
          !(may_use_reserve ? node.is_reserve_exhausted() : node.is_full());
 }
 
@@ -244,6 +248,7 @@ Result<SegmentNodes> choose_segment_nodes(const proto::ClusterMap& map,
     candidate.is_stalled = request.stalled_nodes.contains(node_id);
     candidate.penalty = (request.slow_nodes.contains(node_id) ? 2 : 0) +
                         (request.overlapping_nodes.contains(node_id) ? 1 : 0);
+    if (request.may_use_headroom && candidate.node->is_reserve_exhausted()) candidate.penalty += 4;
   }
   if (!request.may_use_reserve) mark_overcommitted_nodes(map, request, candidates);
   std::sort(candidates.begin(), candidates.end());

@@ -25,8 +25,11 @@ inline constexpr uint64_t kCopysetCount = 4096;
 // A write then survives the loss of a rack.
 inline constexpr int kPreferredRackLimit = kShardCount - kWriteQuorum;
 
-// Returns true if `node` is up and accepts new fragments: a storage node that is not draining,
-// and is not full or, with `may_use_reserve`, has some reserve left.
+// Returns true if `node` is a storage node that is up, and neither draining nor in maintenance.
+bool is_node_in_service(const proto::NodeRecord& node);
+
+// Returns true if `node` is in service, and is not full or, with `may_use_reserve`, has some
+// reserve left.
 bool is_node_writable(const proto::NodeRecord& node, bool may_use_reserve = false);
 
 struct RelocationOptions {
@@ -57,6 +60,8 @@ struct PlacementRequest {
   // Nodes that reported kNoSpace, in addition to those that the map calls full.
   NodeIdSet full_nodes;
   bool may_use_reserve = false;
+  // With `may_use_reserve`: nodes without a reserve are used like `slow_nodes`, and after those.
+  bool may_use_headroom = false;
 };
 
 // Returns 14 distinct storage nodes, spread evenly over racks and weighted by free space. If

@@ -8,8 +8,11 @@
 namespace quorumfs {
 namespace {
 
-// No write may use this share of the file system. It is left for the index and for metadata.
+// This share of the file system is left for the index and for metadata.
 constexpr uint64_t kFileSystemHeadroomDivisor = 100;
+// A write of SpaceClass::kHeadroom starts within this share of the headroom, and ends within twice
+// the share, so that a successful probe implies space for a shard.
+constexpr uint64_t kWritableHeadroomPercent = 25;
 // get_segment_byte_limit() relies on the rest of the reserve being left for compaction.
 constexpr uint64_t kRepairReserveDivisor = 5;
 // For the files of the index and of the replicas' store, if that is at most an eighth of all
@@ -37,9 +40,9 @@ void DiskSpace::record_removal(uint64_t length, bool is_whole_fragment) {
 }
 
 void DiskSpace::set_file_system_free_bytes(uint64_t free_bytes, uint64_t written_bytes) {
-  const uint64_t headroom =
+  headroom_bytes_ =
       options_.journal_bytes + (used_bytes_ + free_bytes) / kFileSystemHeadroomDivisor;
-  file_system_free_bytes_ = subtract_saturating(free_bytes, headroom);
+  file_system_free_bytes_ = free_bytes;
   written_bytes_ = written_bytes;
 }
 
@@ -52,8 +55,10 @@ void DiskSpace::set_file_system_inodes(const DiskUsage& usage, uint64_t pending_
   bytes_per_inode_ = usage.capacity_bytes / usage.inode_count + 1;
 }
 
-uint64_t DiskSpace::get_free_bytes() const {
-  uint64_t free_bytes = subtract_saturating(file_system_free_bytes_, added_bytes_ - written_bytes_);
+uint64_t DiskSpace::get_free_bytes(uint64_t headroom_percent) const {
+  uint64_t free_bytes =
+      subtract_saturating(file_system_free_bytes_ + headroom_bytes_ * headroom_percent / 100,
+                          headroom_bytes_ + added_bytes_ - written_bytes_);
   // The free space approaches 0 with the inodes, so that placement and reclamation react in time.
   if (free_inode_count_) {
     const uint64_t fragment_bytes =
@@ -62,12 +67,15 @@ uint64_t DiskSpace::get_free_bytes() const {
       free_bytes = *free_inode_count_ * fragment_bytes;
   }
   if (options_.capacity_bytes == 0) return free_bytes;
-  return std::min(free_bytes, subtract_saturating(options_.capacity_bytes, used_bytes_));
+  const uint64_t byte_limit =
+      options_.capacity_bytes + options_.journal_bytes * headroom_percent / 100;
+  return std::min(free_bytes, subtract_saturating(byte_limit, used_bytes_));
 }
 
 uint64_t DiskSpace::get_available_bytes(SpaceClass space_class) const {
   if (space_class == SpaceClass::kNoGrowth) return 0;
   if (space_class == SpaceClass::kReserve) return get_free_bytes();
+  if (space_class == SpaceClass::kHeadroom) return get_free_bytes(kWritableHeadroomPercent);
   // As many inodes as the headroom has are reserved, half of them for backfill and compaction.
   if (free_inode_count_ &&
       *free_inode_count_ <= inode_headroom_ / (space_class == SpaceClass::kRepair ? 2 : 1)) {
@@ -89,7 +97,9 @@ bool DiskSpace::is_reserve_exhausted() const {
 }
 
 bool DiskSpace::has_space(uint64_t length, SpaceClass space_class) const {
-  return get_available_bytes(space_class) > 0 && length <= get_free_bytes();
+  const uint64_t headroom_percent =
+      space_class == SpaceClass::kHeadroom ? 2 * kWritableHeadroomPercent : 0;
+  return get_available_bytes(space_class) > 0 && length <= get_free_bytes(headroom_percent);
 }
 
 }  // namespace quorumfs

@@ -10,7 +10,8 @@ namespace quorumfs {
 
 // How much of the reserve a write may use: none, a fifth, or all. Backfill has a deadline, and
 // compaction frees space, so they may use all. With kNoGrowth, only a repeated write succeeds.
-enum class SpaceClass { kNoGrowth, kClient, kRepair, kReserve };
+// kHeadroom also has a part of the headroom, for a copy whose source is discarded next.
+enum class SpaceClass { kNoGrowth, kClient, kRepair, kReserve, kHeadroom };
 
 // Accounts for the space of one disk between measurements of its file system.
 class DiskSpace {
@@ -41,14 +42,17 @@ class DiskSpace {
 
  private:
   uint64_t get_reserve_bytes() const;
-  uint64_t get_free_bytes() const;
+  // Includes `headroom_percent` of the headroom, which `capacity_bytes` limits to `journal_bytes`.
+  uint64_t get_free_bytes(uint64_t headroom_percent = 0) const;
 
   const StorageOptions& options_;
   uint64_t used_bytes_ = 0;
   uint64_t fragment_count_ = 0;
   uint64_t added_bytes_ = 0;
   uint64_t written_bytes_ = 0;
+  // Includes `headroom_bytes_`.
   uint64_t file_system_free_bytes_ = 0;
+  uint64_t headroom_bytes_ = 0;
   // Without the `inode_headroom_` that no fragment may use. Absent if inodes are unlimited.
   std::optional<uint64_t> free_inode_count_;
   uint64_t inode_headroom_ = 0;

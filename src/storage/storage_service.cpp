@@ -232,7 +232,8 @@ class DiskStorageService final : public StorageService {
                            "shard of {} bytes at offset {} ends beyond offset {}", length,
                            request.offset(), kMaxFragmentLength);
     }
-    SpaceClass space_class = SpaceClass::kReserve;
+    SpaceClass space_class =
+        request.may_use_headroom() ? SpaceClass::kHeadroom : SpaceClass::kReserve;
     if (!request.may_use_reserve())
       space_class = get_status().is_full ? SpaceClass::kNoGrowth : SpaceClass::kClient;
     const TimePoint start_time = runtime_.get_time();

@@ -5,6 +5,8 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from administration import check_snapshots_and_mirrors, find_node, run_node
 from local_cluster import wait_until
 
@@ -19,16 +21,23 @@ def count_allocated_bytes(cluster):
 
 
 @contextlib.contextmanager
-def run_full_cluster(start_cluster):
+def run_full_cluster(start_cluster, are_files_packed=False):
     """Yields the cluster, and the contents of its files by path, after a third is deleted.
 
+    With `are_files_packed`, the files are small, and compaction has put them into common stripes.
     `cluster.node_processes` has the process of each node by its name.
     """
     cluster = start_cluster(node_count=NODE_COUNT, settings={
         "storage.capacity_bytes": CAPACITY_BYTES, "maintenance.compaction": False})
-    contents = {cluster.mounts[0] / str(index): os.urandom(700_000) for index in range(30)}
+    file_count, file_bytes = (200, 50_000) if are_files_packed else (30, 700_000)
+    contents = {cluster.mounts[0] / str(index): os.urandom(file_bytes)
+                for index in range(file_count)}
     for path, data in contents.items():
         path.write_bytes(data)
+    if are_files_packed:
+        for path in list(contents)[::5]:
+            cluster.run_command("rm", f"/{path.name}")
+            del contents[path]
     cluster.run_command("backfill", "wait")
     # Seals the segments.
     cluster.run_command("gc", "run")
@@ -48,8 +57,9 @@ def run_full_cluster(start_cluster):
         yield cluster, contents
 
 
-def test_deleted_data_is_freed_without_space_for_compaction(start_cluster):
-    with run_full_cluster(start_cluster) as (cluster, contents):
+@pytest.mark.parametrize("are_files_packed", [False, True], ids=["large", "packed"])
+def test_deleted_data_is_freed_without_space_for_compaction(start_cluster, are_files_packed):
+    with run_full_cluster(start_cluster, are_files_packed) as (cluster, contents):
         cluster.run_command("gc", "run")
         stored_bytes = 1.4 * sum(map(len, contents.values()))
         assert count_allocated_bytes(cluster) < 1.15 * stored_bytes

@@ -39,6 +39,15 @@ struct DataPath::Components {
   StripeWriter compaction_writer{
       context,       health, layouts, sender, {Lane::kBulk, kShardCount, /*may_use_reserve=*/true},
       placement_seed};
+  StripeWriter headroom_writer{context,
+                               health,
+                               layouts,
+                               sender,
+                               {.lane = Lane::kBulk,
+                                .required_shard_count = kShardCount,
+                                .may_use_reserve = true,
+                                .may_use_headroom = true},
+                               placement_seed};
 
   SegmentReader reader{context, health, layouts};
   ReadCoalescer coalescer{context, reader};
@@ -48,7 +57,7 @@ struct DataPath::Components {
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
                                                                WriteMode mode,
                                                                Deadline busy_deadline) {
-  const bool is_small = mode != WriteMode::kCompaction && data.size() < kLargeTransferBytes;
+  const bool is_small = mode == WriteMode::kQuorum && data.size() < kLargeTransferBytes;
   BatchScheduler::Request request(small_stripe_scheduler);
   if (is_small) co_await request.wait_until_sendable();
   if (context.runtime.get_time() >= std::max(deadline, busy_deadline)) {
@@ -60,9 +69,10 @@ Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Dead
     large_stripe_bytes += data.size();
     if (large_stripe_bytes > kSharedLaneBytes) large_writer.get_pool().set_lane(Lane::kBulk);
   }
-  StripeWriter& quorum_writer = is_small ? small_writer : large_writer;
-  co_return co_await (mode == WriteMode::kCompaction ? compaction_writer : quorum_writer)
-      .write_stripe(data, deadline, busy_deadline);
+  StripeWriter* writer = is_small ? &small_writer : &large_writer;
+  if (mode == WriteMode::kCompaction) writer = &compaction_writer;
+  if (mode == WriteMode::kCompactionIntoHeadroom) writer = &headroom_writer;
+  co_return co_await writer->write_stripe(data, deadline, busy_deadline);
 }
 
 DataPath::DataPath(Runtime& runtime, RpcClient& rpc_client, ClusterView& cluster_view,
@@ -126,8 +136,8 @@ Duration DataPath::get_first_shard_latency() const {
 
 void DataPath::abandon_segments(SegmentId segment_id) {
   components_->context.cluster_view.request_refresh();
-  for (StripeWriter* writer :
-       {&components_->small_writer, &components_->large_writer, &components_->compaction_writer}) {
+  for (StripeWriter* writer : {&components_->small_writer, &components_->large_writer,
+                               &components_->compaction_writer, &components_->headroom_writer}) {
     writer->get_pool().abandon_epoch(get_segment_epoch(segment_id));
   }
 }

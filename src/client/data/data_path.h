@@ -18,6 +18,8 @@ enum class WriteMode {
   kQuorum,
   // Succeeds at 14 durable shards, may use reserved space, and has segments of its own.
   kCompaction,
+  // Like kCompaction, and may also use the nodes' headroom.
+  kCompactionIntoHeadroom,
 };
 
 enum class ReadMode {

@@ -20,6 +20,7 @@ struct WriteClass {
   Lane lane = Lane::kSmallData;
   int required_shard_count = kWriteQuorum;
   bool may_use_reserve = false;
+  bool may_use_headroom = false;
 
   int get_tolerated_loss_count() const { return kShardCount - required_shard_count; }
   // Returns true if a shard for `node` is known to fail.

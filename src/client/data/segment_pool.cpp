@@ -199,7 +199,8 @@ bool SegmentPool::has_persistently_slow_member() const {
 
 Result<SegmentNodes> SegmentPool::choose_nodes() {
   PlacementRequest request{.seed = placement_seed_ + (is_copyset_exhausted() ? 1 : 0),
-                           .may_use_reserve = write_class_.may_use_reserve};
+                           .may_use_reserve = write_class_.may_use_reserve,
+                           .may_use_headroom = write_class_.may_use_headroom};
   health_.add_exclusions(request);
   QFS_ASSIGN_OR_RETURN(SegmentNodes nodes,
                        choose_segment_nodes(*context_.cluster_view.get_map(), request));

@@ -202,6 +202,7 @@ Task<void> ShardSender::send_shard(StripeTransfer& transfer, int shard_index, Bu
   request.set_shard_index(shard_index);
   request.set_offset(transfer.fragment_offset);
   request.set_may_use_reserve(write_class.may_use_reserve);
+  request.set_may_use_headroom(write_class.may_use_headroom);
   request.set_checksum(compute_crc32c(shard.get_view()));
   const Deadline deadline = transfer.start_time + kShardTimeout;
 

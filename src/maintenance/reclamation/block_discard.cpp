@@ -1,5 +1,6 @@
 #include "maintenance/reclamation/block_discard.h"
 
+#include "cluster/placement.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/repair/fragment_prober.h"
 #include "metadata/segments/segment_layout.h"
@@ -12,6 +13,7 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kDiscardTimeout = 20s;
+constexpr Duration kProbeTimeout = 10s;
 
 Task<Result<void>> shrink_sealed_ranges(const LeaderContext& context,
                                         const proto::SegmentRecord& record,
@@ -41,6 +43,25 @@ bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord
     return supports_version(context.view.find_node(location.node_id())->program_version(),
                             kCorrectionsFeature.version);
   });
+}
+
+Task<bool> probe_headroom(const LeaderContext& context) {
+  const std::shared_ptr<const proto::ClusterMap> map = context.view.get_map();
+  if (std::ranges::count_if(map->nodes(), is_node_in_service) < kShardCount) co_return false;
+  proto::WriteShardRequest request;
+  request.set_may_use_reserve(true);
+  request.set_may_use_headroom(true);
+  const auto send_probe = [&](size_t index) -> Task<Result<void>> {
+    const proto::NodeRecord& node = map->nodes(static_cast<int>(index));
+    const std::optional<Peer> peer = context.view.find_peer(node.node_id());
+    if (!peer || !is_node_in_service(node) || !node.is_reserve_exhausted()) co_return {};
+    if (!supports_version(node.program_version(), kCorrectionsFeature.version))
+      co_return make_error(ErrorCode::kNotSupported, "the node ignores may_use_headroom");
+    QFS_CO_RETURN_IF_ERROR(co_await context.rpc_client.call(
+        *peer, kWriteShard, request, context.runtime.get_time() + kProbeTimeout));
+    co_return {};
+  };
+  co_return (co_await run_until_error(map->nodes_size(), kShardCount, send_probe)).has_value();
 }
 
 Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context,

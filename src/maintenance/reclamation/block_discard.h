@@ -12,6 +12,10 @@ namespace quorumfs {
 // its whole fragment to a relocation.
 bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord& record);
 
+// True if 14 storage nodes are in service, and each one without a reserve accepts a probe of its
+// headroom. A stripe that one node refuses would be garbage on the others.
+Task<bool> probe_headroom(const LeaderContext& context);
+
 // Returns the blocks that no file refers to. None qualify while a commit or a recovery could add a
 // reference. Errors: those of the reference queries.
 Task<Result<RangeSet>> list_unreferenced_blocks(const LeaderContext& context, SegmentId segment_id);

@@ -90,9 +90,11 @@ Task<Result<proto::CopyExtentsResponse>> ExtentCopier::copy_extents(
   // Requests that arrived during the decoding run before the encoding.
   co_await runtime_.yield();
   if (request.closed_segment_id() != 0) data_path_.abandon_segments(request.closed_segment_id());
-  QFS_CO_ASSIGN_OR_RETURN(const std::vector<proto::Extent> stripes,
-                          co_await data_path_.write_data(data, runtime_.get_time() + phase_timeout,
-                                                         WriteMode::kCompaction));
+  const WriteMode mode =
+      request.may_use_headroom() ? WriteMode::kCompactionIntoHeadroom : WriteMode::kCompaction;
+  QFS_CO_ASSIGN_OR_RETURN(
+      const std::vector<proto::Extent> stripes,
+      co_await data_path_.write_data(data, runtime_.get_time() + phase_timeout, mode));
   QFS_CHECK(stripes.size() == 1);
   written_bytes_counter_.Increment(static_cast<double>(data.size()));
   *response.mutable_stripe() = stripes.front();

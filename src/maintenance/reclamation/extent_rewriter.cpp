@@ -30,7 +30,7 @@ constexpr size_t kMaxCopierCount = 8;
 std::vector<NodeId> list_copier_nodes(const proto::ClusterMap& map) {
   std::vector<NodeId> node_ids;
   for (const proto::NodeRecord& node : map.nodes()) {
-    if (is_node_writable(node, /*may_use_reserve=*/true)) node_ids.push_back(node.node_id());
+    if (is_node_in_service(node)) node_ids.push_back(node.node_id());
   }
   return node_ids;
 }
@@ -84,6 +84,7 @@ Task<void> ExtentRewriter::reset_batches() {
   batch_.clear();
   batch_bytes_ = 0;
   batch_result_ = {};
+  may_use_headroom_ = false;
 }
 
 Task<bool> ExtentRewriter::is_cluster_busy() {
@@ -123,6 +124,7 @@ Task<Result<void>> ExtentRewriter::start_batch() {
 Task<void> ExtentRewriter::run_batch(size_t copier_index, std::vector<Item> items, double urgency) {
   proto::CopyExtentsRequest request;
   request.set_urgency(urgency);
+  request.set_may_use_headroom(may_use_headroom_);
   const auto copy_and_swap = [&]() -> Task<Result<void>> {
     QFS_CO_ASSIGN_OR_RETURN(const FileExtent stripe,
                             co_await copy_items(copier_index, items, request));

@@ -40,6 +40,8 @@ class ExtentRewriter {
   Task<Result<void>> finish_batches();
   // Waits for the running batches, and forgets their error and the extents that have not started.
   Task<void> reset_batches();
+  // Lets the copies until reset_batches() use the nodes' headroom.
+  void enable_headroom() { may_use_headroom_ = true; }
   // Asks one storage node whether its clients keep it busy. One that does not answer counts as
   // busy.
   Task<bool> is_cluster_busy();
@@ -74,6 +76,7 @@ class ExtentRewriter {
   std::vector<Item> batch_;
   uint64_t batch_bytes_ = 0;
   uint64_t rewritten_bytes_ = 0;
+  bool may_use_headroom_ = false;
   std::set<size_t> busy_copier_indexes_;
   WaitQueue batch_finished_;
   std::set<SegmentId> unreadable_segments_;

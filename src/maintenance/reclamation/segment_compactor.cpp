@@ -27,6 +27,9 @@ constexpr Duration kDiscardPollInterval = 50ms;
 constexpr Duration kMapUpdateDelay = 2s;
 // Other partitions copy into the same reserve.
 constexpr uint64_t kPrefixDivisor = 4;
+// Of each fragment. With the default journal, a disk's headroom holds the prefixes of 32
+// partitions.
+constexpr uint64_t kHeadroomPrefixBytes = 1 << 20;
 
 bool has_repair_space(const proto::ClusterMap& map) {
   return get_rewrite_byte_limit(map, RewritePurpose::kRestoreRedundancy) > 0;
@@ -150,7 +153,11 @@ Task<bool> SegmentCompactor::rewrite_segment_prefix(const std::vector<SegmentId>
                                                     Scope scope, ExtentRewriter& rewriter,
                                                     PartitionErrors& errors) {
   const auto records = co_await load_discard_candidates(segment_ids, scope);
-  if (records.empty() || !co_await wait_for_space()) co_return false;
+  if (records.empty()) co_return false;
+  const Result<void> space_result = co_await wait_for_space();
+  if (!space_result && !has_error(space_result, ErrorCode::kNoSpace)) co_return false;
+  const bool has_headroom = co_await probe_headroom(context_);
+  if (!space_result && !has_headroom) co_return false;
   const auto get_live_share = [](const proto::SegmentRecord& record) {
     return static_cast<double>(record.live_bytes()) / get_stored_bytes(record);
   };
@@ -162,11 +169,13 @@ Task<bool> SegmentCompactor::rewrite_segment_prefix(const std::vector<SegmentId>
       co_await context_.shared.references.collect_segment_references(segment_id);
   if (segments.empty() || !references || references->ranges.empty()) co_return false;
   const uint64_t fragment_bytes =
-      get_rewrite_byte_limit(*context_.view.get_map(), RewritePurpose::kFreeSpace) /
-      kDataShardCount / kPrefixDivisor;
+      space_result ? get_rewrite_byte_limit(*context_.view.get_map(), RewritePurpose::kFreeSpace) /
+                         kDataShardCount / kPrefixDivisor
+                   : kHeadroomPrefixBytes;
   const RangeSet prefix =
       split_ranges(references->ranges, std::max(fragment_bytes, kBlockLength), SIZE_MAX).front();
   const uint64_t earlier_bytes = rewriter.get_rewritten_bytes();
+  if (has_headroom) rewriter.enable_headroom();
   std::ignore = co_await rewrite_segments(std::move(segments), rewriter, errors,
                                           prefix.get_ranges().back().end);
   co_await rewriter.reset_batches();

@@ -33,8 +33,8 @@ class SegmentCompactor {
   // Frees the garbage of the sparse segments in place. Returns true if any of them has shrunk.
   Task<bool> discard_garbage(const std::vector<SegmentId>& segment_ids, Scope scope);
   RangeSet get_stored_ranges(SegmentId segment_id) const;
-  // Copies as much of one sparse segment as fits, so that discard_garbage() can free it. Returns
-  // true if it has copied any.
+  // Copies as much of one sparse segment as fits into the nodes' reserve or headroom, so that
+  // discard_garbage() can free it. Returns true if it has copied any.
   Task<bool> rewrite_segment_prefix(const std::vector<SegmentId>& segment_ids, Scope scope,
                                     ExtentRewriter& rewriter, PartitionErrors& errors);
   // Returns those of load_candidates() that are sparse, have no holder and allow a discard.

@@ -6,7 +6,6 @@
 #include "protocol/file_extent.h"
 #include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
-#include "support/known_issue.h"
 
 namespace quorumfs {
 namespace {
@@ -199,25 +198,58 @@ TEST_F(ExhaustedReserveTest, SegmentWithoutAnUnreferencedBlockIsCompactedInParts
   expect_recovery();
 }
 
-TEST_F(ExhaustedReserveTest, GarbageOfPackedFilesIsFreedWithoutAnySpace) {
-  options_.node.maintenance.is_compaction_enabled = false;
-  start_cluster(kShardCount);
-  constexpr int kFileCount = 90;
-  for (int i = 0; i < kFileCount; ++i) {
-    append_to_file(std::to_string(i), 50'000);
-    append_to_file("scratch", 20'000);
+// Compaction has packed small files into common stripes, and each stripe keeps a live file.
+class PackedGarbageTest : public ExhaustedReserveTest {
+ protected:
+  static constexpr int kFileCount = 90;
+
+  PackedGarbageTest() {
+    options_.node.maintenance.is_compaction_enabled = false;
+    start_cluster(kShardCount);
+    for (int i = 0; i < kFileCount; ++i) {
+      append_to_file(std::to_string(i), 50'000);
+      append_to_file("scratch", 20'000);
+    }
+    remove_file("scratch");
+    get_value(run_reclamation());
+    close_segments();
+    limit_free_space(/*free_percent=*/0);
   }
-  remove_file("scratch");
-  get_value(run_reclamation());
-  close_segments();
-  limit_free_space(/*free_percent=*/0);
-  for (int i = 0; i < kFileCount; ++i) {
-    if (i % 3 != 0) remove_file(std::to_string(i));
+
+  void remove_files() {
+    for (int i = 0; i < kFileCount; ++i) {
+      if (i % 3 != 0) remove_file(std::to_string(i));
+    }
   }
+};
+
+TEST_F(PackedGarbageTest, GarbageOfPackedFilesIsFreedWithoutAnySpace) {
+  remove_files();
+  expect_recovery();
+  EXPECT_LT(get_stored_bytes(), stored_bytes_ / 2);
+}
+
+TEST_F(PackedGarbageTest, NothingIsCopiedWhileANodeHasNoHeadroom) {
+  SimulatedDisk& disk = cluster_->get_host(kMetadataNodeCount).get_disk();
+  const DiskUsage usage = get_value(disk.get_usage());
+  disk.set_capacity(usage.capacity_bytes - options_.node.storage.journal_bytes / 2);
+  remove_files();
+  const double write_count = get_metric("storage_shard_writes_total");
+  EXPECT_TRUE(is_error(run_reclamation(), ErrorCode::kNoSpace));
+  EXPECT_EQ(get_metric("storage_shard_writes_total"), write_count);
+  disk.set_capacity(usage.capacity_bytes);
+  simulator_.run_for(5s);
+  expect_recovery();
+}
+
+TEST_F(PackedGarbageTest, DataOfABackupIsNotCopiedIntoTheHeadroom) {
+  create_backup();
+  remove_files();
   std::ignore = run_reclamation();
-  EXPECT_TRUE(are_files_intact());
-  const uint64_t stored_percent = get_stored_bytes() * 100 / stored_bytes_;
-  check_known_issue(stored_percent < 50, "packed-garbage-without-reserve", stored_percent);
+  EXPECT_EQ(get_stored_bytes(), stored_bytes_);
+  EXPECT_TRUE(are_backups_intact());
+  release_backups();
+  expect_recovery();
 }
 
 TEST_F(ExhaustedReserveTest, GarbageIsFreedWhileANodeIsDead) {
