@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include "fuse/caller/path_calls.h"
 #include "fuse/caller/thread_files.h"
 
 namespace quorumfs {
@@ -32,6 +33,7 @@ SystemCall translate_32_bit_call(SystemCall call) {
                                             {55, SYS_fcntl},
                                             {83, SYS_symlink},
                                             {92, SYS_truncate},
+                                            {94, SYS_fchmod},
                                             {108, SYS_fstat},
                                             {145, SYS_readv},
                                             {146, SYS_writev},
@@ -83,7 +85,8 @@ SystemCall translate_32_bit_call(SystemCall call) {
                                             {383, SYS_statx},
                                             {412, SYS_utimensat},
                                             {426, SYS_io_uring_enter},
-                                            {437, SYS_openat2}});
+                                            {437, SYS_openat2},
+                                            {452, kFchmodat2Number}});
   const auto found = std::ranges::find(kNativeNumbers, call.number, &std::pair<long, long>::first);
   call.number = found == kNativeNumbers.end() ? SystemCall::kOther : found->second;
   call.is_32_bit = true;

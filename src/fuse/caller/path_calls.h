@@ -10,6 +10,9 @@
 
 namespace quorumfs {
 
+// That of Linux 6.6.
+inline constexpr long kFchmodat2Number = 452;
+
 // Returns whether `call` is rename(2), which takes no descriptors.
 inline bool is_plain_rename([[maybe_unused]] const SystemCall& call) {
 #ifdef SYS_rename
@@ -31,6 +34,14 @@ inline bool is_owner_change_by_descriptor(const SystemCall& call) {
          static_cast<uint32_t>(call.arguments[1] & call.arguments[2]) != UINT32_MAX;
 }
 
+inline bool is_mode_change(const SystemCall& call) {
+#ifdef SYS_chmod
+  if (call.number == SYS_chmod) return true;
+#endif
+  return call.number == SYS_fchmod || call.number == SYS_fchmodat ||
+         call.number == kFchmodat2Number;
+}
+
 // Returns whether `call` changes the mode, owner or times of a file that it looks up.
 inline bool is_change_by_path(const SystemCall& call) {
   switch (call.number) {
@@ -45,6 +56,8 @@ inline bool is_change_by_path(const SystemCall& call) {
       return true;
     case SYS_fchownat:
       return (call.arguments[4] & AT_EMPTY_PATH) == 0;
+    case kFchmodat2Number:
+      return (call.arguments[3] & AT_EMPTY_PATH) == 0;
     case SYS_utimensat:
       return call.arguments[1] != 0;
     default:

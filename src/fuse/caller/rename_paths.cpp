@@ -76,8 +76,8 @@ Task<std::string> read_changed_path(CallerInspector& inspector, SystemCall call)
   constexpr std::array<long, 5> kOtherChanges{SYS_truncate, SYS_setxattr, SYS_lsetxattr,
                                               SYS_removexattr, SYS_lremovexattr};
   if (!is_change_by_path(call) && std::ranges::count(kOtherChanges, call.number) == 0) co_return "";
-  const bool takes_descriptor =
-      call.number == SYS_fchmodat || call.number == SYS_fchownat || call.number == SYS_utimensat;
+  const bool takes_descriptor = call.number == SYS_fchmodat || call.number == kFchmodat2Number ||
+                                call.number == SYS_fchownat || call.number == SYS_utimensat;
   const uint64_t address = call.arguments[takes_descriptor ? 1 : 0];
   co_return co_await inspector.run_memory_reader([call, address] {
     const SplitPath path = read_path(call.thread_id, address).value_or(SplitPath());

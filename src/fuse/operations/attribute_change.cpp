@@ -35,11 +35,15 @@ Task<Result<FileAttributes>> apply_as_caller(KernelRequest& request, const Mount
     changes.mode.reset();
   }
   MountContext& context = request.get_context();
-  // The kernel derives such a mode from the reported one, whose other bits must not be stored.
-  if (changes.mode && only_clears_set_id_bits(context.nfs_gateway.get_reported_mode(
-                                                  node.kernel_attributes.get_latest()),
-                                              *changes.mode)) {
-    changes.mode = node.mode & (*changes.mode | ACCESSPERMS);
+  // Outside chmod(2), the kernel derives such a mode from the one that a gateway has reported,
+  // whose other bits must not be stored.
+  if (changes.mode && context.nfs_gateway.is_active() && !S_ISDIR(node.mode) &&
+      only_clears_set_id_bits(
+          context.nfs_gateway.get_reported_mode(node.kernel_attributes.get_latest()),
+          *changes.mode)) {
+    const SystemCall call =
+        co_await context.caller_inspector.read_system_call(request.get_caller().pid);
+    if (!is_mode_change(call)) changes.mode = node.mode & (*changes.mode | ACCESSPERMS);
   }
   // The kernel has admitted any other caller for its capabilities.
   if (uid != 0 && needs_ownership(changes) && node.kernel_attributes.may_have_owner(uid)) {

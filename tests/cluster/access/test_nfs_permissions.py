@@ -111,3 +111,12 @@ def test_removal_of_set_id_bits_keeps_the_mask(gateway, directory):
 
     run_as_user(NAMED_ID, allocate_range)
     assert stat.S_IMODE((directory / "file").stat().st_mode) == 0o660
+
+
+@pytest.mark.parametrize("create, mode", [(os.mkdir, 0o2700), (os.mknod, 0o4700)])
+def test_chmod_that_removes_a_set_id_bit_sets_the_mask(gateway, directory, create, mode):
+    create(directory / "entry")
+    set_permissions(directory / "entry", mode, f"u:{NAMED_ID}:rwx")
+    gateway.connect_client(OWNER_ID).call_function(
+        "chmod", f"/{directory.name}/entry".encode(), 0o700)
+    assert stat.S_IMODE((directory / "entry").stat().st_mode) == 0o700

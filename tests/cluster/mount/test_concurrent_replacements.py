@@ -1,6 +1,7 @@
 """Calls on files and directories that another client replaces or moves."""
 
 import collections
+import ctypes
 import errno
 import fcntl
 import os
@@ -18,7 +19,7 @@ from mount_support import make_isolation_script, open_descriptor
 from mount_variants import mount_directory, repeat_in_background
 from test_kernel_attributes import requires_root
 
-NS_MNT_GET_PREV = 0x8010B70C
+AT_FDCWD, FCHMODAT2, NS_MNT_GET_PREV = -100, 452, 0x8010B70C
 # Runs its arguments with a seccomp filter that gives ENOSYS for listmount(2), as old kernels do.
 WITHOUT_LISTMOUNT = [sys.executable, "-c", """
 import ctypes, os, struct, sys
@@ -60,9 +61,17 @@ def test_setxattr_by_path_succeeds_during_replacements(shared_directories):
     check_known_issue(counts["ESTALE"] == 0, str(counts))
 
 
+def call_fchmodat2(path):
+    if ctypes.CDLL(None, use_errno=True).syscall(FCHMODAT2, AT_FDCWD, bytes(path), 0o644, 0) != 0:
+        if ctypes.get_errno() in (errno.ENOSYS, errno.EPERM):
+            pytest.skip("fchmodat2 is not available")
+        raise OSError(ctypes.get_errno(), "fchmodat2")
+
+
 @pytest.mark.parametrize("change", [
     lambda path: path.chmod(0o644), lambda path: os.setxattr(path, "user.tag", b"1"),
-], ids=["chmod", "setxattr"])
+    call_fchmodat2,
+], ids=["chmod", "setxattr", "fchmodat2"])
 def test_change_by_path_succeeds_during_replacements_with_cached_entries(
     shared_cluster, shared_directories, change
 ):
