@@ -16,4 +16,8 @@ Requiring ownership of every caller other than root would refuse callers with `C
 
 **Still open.** The kernel refuses a new owner's `fchmod` by its cached owner, without a request. An `fstat` ends that. [File watches](reads-without-a-request.md) prevent it for files that are open for reading, but not for directories and write-only descriptors.
 
+**A failed attempt at that.** With a watch for every write-only descriptor, the new owner's `fchmod` succeeded. But an append to a log that a second mount had open took 1.5 ms instead of 1.0 ms, in one run on a loaded host.
+While that mount was paused, it took 303 ms instead of 1.4 ms. So every slow machine would delay all writers of a shared log, to prevent a refusal that changes nothing. Directories have no watches. It was discarded.
+`test_new_owner_changes_the_mode_through_a_write_only_descriptor` is expected to fail.
+
 **Tests.** `tests/cluster/test_permissions.py`, from `test_former_owner_cannot_change_attributes` on, and `FileTest.SetAttributesFailsIfTheRequiredOwnerOrGroupDiffers`.
