@@ -10,6 +10,13 @@
 A model testing it found that the two holds overlap: of 16 parallel restores, 5 to 7 met the limit of 16 holders, and could then not be resumed. The change was reverted.
 
 **Rejected.** Releasing first, or holding only after the creation, lets the snapshot be deleted under a running restore. A mark on the destination is removed with its other attributes, also after a failure.
-An atomic exchange of holders would work, but needs a new logged command.
+A hold only after the creation also races with a deletion that follows the refusal of a second run.
 
-**Tests.** `test_hold_of_a_killed_restore_resumes_only_its_own_copy` is expected to fail. `test_sixteen_restores_of_one_snapshot_succeed_together` shows the regression.
+**Fix.** The holder names the source's and the copy's inodes, as in that attempt, but the catalog exchanges the two holders in one step (`replaced_holder`, version 3).
+A hold that names no inode resumes only an empty directory or file, which is what a kill just after the creation leaves.
+`--resume` with another source is refused too, and a run whose destination is absent creates it exclusively.
+
+**Cost.** Two more commits per restore. A restore that 0.6.0 left unfinished cannot be resumed: delete its copy, and `--resume` starts again.
+Before the finalization the two holds still overlap, so more than 8 restores that start together can meet the limit. One that cannot exchange its holder continues, but cannot be resumed.
+
+**Tests.** `test_hold_of_a_killed_restore_resumes_only_its_own_copy`, `test_hold_without_an_inode_resumes_only_an_empty_destination`. `test_sixteen_restores_of_one_snapshot_succeed_together` shows the regression of the first attempt.

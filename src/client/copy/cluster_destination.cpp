@@ -63,7 +63,9 @@ Task<Result<InodeId>> ClusterDestination::replace_entry(const DestinationEntry& 
   }
   QFS_CO_RETURN_IF_ERROR(add_path_to_error(entry.path, inode));
   Result<void> result;
-  if (initialize) result = co_await initialize(inode->handle);
+  if (options_.register_inode)
+    result = co_await options_.register_inode(entry, inode->handle.inode_id);
+  if (result && initialize) result = co_await initialize(inode->handle);
   if (result && name != entry.name) {
     result = co_await rename_temporary_entry(client_, name, entry, RenameMode::kReplace);
     if (has_error(result, ErrorCode::kOutcomeUnknown)) {
@@ -255,6 +257,8 @@ Task<Result<InodeId>> ClusterDestination::create_directory(DestinationEntry entr
   if (!directory->is_directory()) {
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", entry.path);
   }
+  if (options_.register_inode)
+    QFS_CO_RETURN_IF_ERROR(co_await options_.register_inode(entry, directory->handle.inode_id));
   co_return directory->handle.inode_id;
 }
 

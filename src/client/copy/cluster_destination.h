@@ -32,6 +32,9 @@ struct ClusterDestinationOptions {
   std::function<Task<Result<void>>()> authorize_change;
   // If present, it gets each file whose contents are written. Its error discards that copy.
   std::function<Task<Result<void>>(InodeId)> check_written_file;
+  // If present, it gets each new inode and each existing directory, before anything is stored in
+  // it. Its error ends that copy.
+  std::function<Task<Result<void>>(const DestinationEntry&, InodeId)> register_inode;
 };
 
 // An existing entry is replaced by rename, so that a failure leaves it intact. A failure also

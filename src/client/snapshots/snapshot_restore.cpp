@@ -9,30 +9,175 @@
 namespace quorumfs {
 namespace {
 
-Task<Result<void>> copy_tree(Client& client, TreeWalk& walk, SnapshotKey snapshot,
-                             const RestoreRequest& request, EntryLocation entry) {
-  const RollbackDetector rollbacks(client);
-  const SnapshotReader reader(client);
-  QFS_CO_ASSIGN_OR_RETURN(const SnapshotInode inode,
-                          co_await reader.resolve_path(snapshot, request.source_path));
-  SourceEntry root{.path = request.source_path};
-  QFS_CO_ASSIGN_OR_RETURN(root.attributes, co_await reader.get_attributes(inode));
-  if ((entry.requires_directory || request.source_path.ends_with('/')) &&
-      !root.attributes.is_directory()) {
-    co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", request.source_path);
+// A holder is a prefix and a key, which names the destination's entry. The prefix is random at
+// first, so that a run which finds the entry taken releases no other run's hold. Before anything is
+// stored in the destination, the holder is bound to it: the prefix becomes "SOURCE_ID-to-COPY_ID-".
+// The holders of 0.6.0 have no prefix.
+constexpr char kKeyStart[] = "restore-";
+constexpr char kBindingSeparator[] = "-to-";
+constexpr size_t kMaxPrefixLength = 48;
+
+bool is_bound_holder(const std::string& holder) {
+  return holder.find(kBindingSeparator) < holder.find(kKeyStart);
+}
+
+Task<Result<bool>> is_empty_inode(Client& client, const FileAttributes& inode) {
+  if (!inode.is_directory()) co_return inode.is_regular_file() && inode.size == 0;
+  for (DirectoryReader reader(inode.handle.inode_id); reader.has_more();) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_page(client));
+    if (!entries.empty()) co_return false;
+  }
+  co_return true;
+}
+
+class SnapshotRestore {
+ public:
+  SnapshotRestore(Client& client, TreeWalk& walk, VolumeId volume_id, std::string name,
+                  RestoreRequest request)
+      : client_(client),
+        walk_(walk),
+        snapshot_{.volume_id = volume_id},
+        name_(std::move(name)),
+        request_(std::move(request)) {}
+
+  Task<Result<void>> restore_path() {
+    const RollbackDetector rollbacks(client_);
+    QFS_CO_ASSIGN_OR_RETURN(entry_, co_await resolve_parent(client_, request_.destination_path));
+    QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
+                            co_await find_snapshot(client_, snapshot_.volume_id, name_));
+    snapshot_.snapshot_id = record.snapshot_id();
+    QFS_CO_RETURN_IF_ERROR(co_await find_source());
+    key_ = fmt::format("{}{}-{}", kKeyStart, entry_.directory_id, entry_.name)
+               .substr(0, kMaxNameLength - kMaxPrefixLength);
+    for (const std::string& holder : record.holders()) {
+      if (holder.substr(std::min(holder.size(), holder.find(kKeyStart))) == key_)
+        earlier_holders_.insert(holder);
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await acquire_hold());
+
+    Result<void> copied = co_await copy_tree();
+    if (copied) copied = co_await rollbacks.check_no_rollback();
+    // With kAlreadyExists, a destination that this run has not registered is another client's.
+    const bool is_taken = has_error(copied, ErrorCode::kAlreadyExists) && !copy_id_;
+    if (!walk_.get_result(copied) && !is_taken) {
+      const auto partial_copy = co_await client_.look_up_entry(entry_.directory_id, entry_.name);
+      if (!has_error(partial_copy, ErrorCode::kNotFound)) co_return copied;
+    }
+    std::set<std::string> holders{holder_};
+    if (!is_taken) holders.merge(earlier_holders_);
+    Result<void> released;
+    for (const std::string& holder : holders) {
+      if (released)
+        released = co_await release_snapshot(client_, snapshot_.volume_id, name_, holder);
+    }
+    co_return copied ? released : copied;
   }
 
-  SnapshotSource source(client, snapshot);
-  ClusterDestination destination(client, {.preserves_flags = true,
-                                          .creates_exclusively = !request.is_resumed,
-                                          .keeps_equal_files = request.is_resumed,
-                                          .replaces_in_place = request.is_resumed,
-                                          .removes_other_attributes = true});
-  TreeCopy copy(source, destination, walk, /*preserves_metadata=*/true);
-  QFS_CO_RETURN_IF_ERROR(
-      co_await copy.copy_entry(root, {request.destination_path, entry.directory_id, entry.name}));
-  co_return co_await rollbacks.check_no_rollback();
-}
+ private:
+  Task<Result<void>> find_source() {
+    const SnapshotReader reader(client_);
+    source_.path = request_.source_path;
+    QFS_CO_ASSIGN_OR_RETURN(const SnapshotInode inode,
+                            co_await reader.resolve_path(snapshot_, source_.path));
+    QFS_CO_ASSIGN_OR_RETURN(source_.attributes, co_await reader.get_attributes(inode));
+    if ((entry_.requires_directory || source_.path.ends_with('/')) &&
+        !source_.attributes.is_directory()) {
+      co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", source_.path);
+    }
+    co_return {};
+  }
+
+  std::string make_bound_holder(InodeId copy_id) const {
+    return fmt::format("{}{}{}-{}", source_.attributes.handle.inode_id, kBindingSeparator, copy_id,
+                       key_);
+  }
+
+  // Returns the holder that allows a run to continue in `existing`, or an empty string.
+  Task<Result<std::string>> find_resumable_holder(const FileAttributes& existing) {
+    const std::string bound_holder = make_bound_holder(existing.handle.inode_id);
+    if (earlier_holders_.contains(bound_holder)) co_return bound_holder;
+    // A run can have ended between the creation and the binding.
+    const auto unbound_holder = std::ranges::find_if_not(earlier_holders_, is_bound_holder);
+    if (unbound_holder == earlier_holders_.end() ||
+        existing.is_directory() != source_.attributes.is_directory())
+      co_return "";
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_empty, co_await is_empty_inode(client_, existing));
+    co_return is_empty ? *unbound_holder : "";
+  }
+
+  // Errors: kAlreadyExists.
+  Task<Result<void>> acquire_hold() {
+    const std::string& path = request_.destination_path;
+    const auto existing = co_await client_.look_up_entry(entry_.directory_id, entry_.name);
+    if (has_error(existing, ErrorCode::kNotFound)) {
+      holder_ = fmt::format("{:016x}-{}", client_.get_runtime().get_random(), key_);
+      if (request_.is_resumed && !earlier_holders_.empty()) {
+        co_return co_await replace_snapshot_holder(client_, snapshot_.volume_id, name_,
+                                                   *earlier_holders_.begin(), holder_);
+      }
+    } else {
+      QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, existing));
+      QFS_CO_ASSIGN_OR_RETURN(holder_,
+                              add_path_to_error(path, co_await find_resumable_holder(*existing)));
+      if (holder_.empty()) {
+        co_return make_error(ErrorCode::kAlreadyExists,
+                             "{} exists, and is no unfinished restore of {} from this snapshot",
+                             path, source_.path);
+      }
+      if (!request_.is_resumed) {
+        co_return make_error(ErrorCode::kAlreadyExists,
+                             "{} exists; the resume option continues its unfinished restore", path);
+      }
+      copy_id_ = existing->handle.inode_id;
+    }
+    co_return co_await hold_snapshot(client_, snapshot_.volume_id, name_, holder_);
+  }
+
+  Task<Result<void>> bind_holder(const DestinationEntry& entry, InodeId inode_id) {
+    if (entry.path != request_.destination_path) co_return {};
+    if (source_.attributes.is_directory() && copy_id_.value_or(inode_id) != inode_id)
+      co_return make_error(ErrorCode::kConflict, "{} was replaced during the restore", entry.path);
+    copy_id_ = inode_id;
+    std::string bound_holder = make_bound_holder(inode_id);
+    if (bound_holder == holder_) co_return {};
+    const Result<void> replaced = co_await replace_snapshot_holder(client_, snapshot_.volume_id,
+                                                                   name_, holder_, bound_holder);
+    // The copy can be completed, but not resumed.
+    if (has_error(replaced, ErrorCode::kNoSpace)) co_return {};
+    // After a failure, the catalog can have either.
+    earlier_holders_.insert(std::exchange(holder_, std::move(bound_holder)));
+    co_return replaced;
+  }
+
+  Task<Result<void>> copy_tree() {
+    const bool is_resumed = copy_id_.has_value();
+    SnapshotSource source(client_, snapshot_);
+    ClusterDestination destination(
+        client_, {.preserves_flags = true,
+                  .creates_exclusively = !is_resumed,
+                  .keeps_equal_files = is_resumed,
+                  .replaces_in_place = is_resumed,
+                  .removes_other_attributes = true,
+                  .register_inode = std::bind_front(&SnapshotRestore::bind_holder, this)});
+    TreeCopy copy(source, destination, walk_, /*preserves_metadata=*/true);
+    co_return co_await copy.copy_entry(
+        source_, {request_.destination_path, entry_.directory_id, entry_.name});
+  }
+
+  Client& client_;
+  TreeWalk& walk_;
+  SnapshotKey snapshot_;
+  const std::string name_;
+  const RestoreRequest request_;
+  SourceEntry source_;
+  EntryLocation entry_;
+  std::string key_;
+  std::string holder_;
+  // The other holders that have `key_`.
+  std::set<std::string> earlier_holders_;
+  // The destination's inode, once it is known to be this restore's.
+  std::optional<InodeId> copy_id_;
+};
 
 }  // namespace
 
@@ -42,46 +187,8 @@ Task<Result<void>> restore_from_snapshot(Client& client, TreeWalk& walk, VolumeI
     co_return make_error(ErrorCode::kNotFound,
                          R"(the source path is empty; "." is the volume's root)");
   }
-  QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry,
-                          co_await resolve_parent(client, request.destination_path));
-  QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotRecord record,
-                          co_await find_snapshot(client, volume_id, name));
-  // The hold also shows that the destination is a partial copy, whose files may be replaced.
-  // Each run has its own, so that one which finds the destination taken releases no other's.
-  const std::string run_prefix = fmt::format("{:016x}-", client.get_runtime().get_random());
-  const std::string destination_key = fmt::format("restore-{}-{}", entry.directory_id, entry.name)
-                                          .substr(0, kMaxNameLength - run_prefix.size());
-  std::vector<std::string> holders;
-  for (const std::string& other : record.holders()) {
-    if (other == destination_key ||
-        other.substr(std::min(other.size(), run_prefix.size())) == destination_key)
-      holders.push_back(other);
-  }
-  const bool is_interrupted = !holders.empty();
-  const auto existing = co_await client.look_up_entry(entry.directory_id, entry.name);
-  if (!(request.is_resumed && is_interrupted) && !has_error(existing, ErrorCode::kNotFound)) {
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(request.destination_path, existing));
-    co_return make_error(ErrorCode::kAlreadyExists, "{} exists{}", request.destination_path,
-                         is_interrupted ? "; the resume option continues its unfinished restore"
-                                        : ", and is no unfinished restore of this snapshot");
-  }
-  request.is_resumed = request.is_resumed && is_interrupted;
-  if (!request.is_resumed) holders.push_back(run_prefix + destination_key);
-  QFS_CO_RETURN_IF_ERROR(co_await hold_snapshot(client, volume_id, name, holders.back()));
-  const Result<void> copied =
-      co_await copy_tree(client, walk, {volume_id, record.snapshot_id()}, request, entry);
-  // With kAlreadyExists, the destination is another client's.
-  if (!walk.get_result(copied) && !has_error(copied, ErrorCode::kAlreadyExists)) {
-    const auto partial_copy = co_await client.look_up_entry(entry.directory_id, entry.name);
-    if (!has_error(partial_copy, ErrorCode::kNotFound)) co_return copied;
-  }
-  if (has_error(copied, ErrorCode::kAlreadyExists))
-    holders.erase(holders.begin(), holders.end() - 1);
-  Result<void> released;
-  for (const std::string& holder : holders) {
-    if (released) released = co_await release_snapshot(client, volume_id, name, holder);
-  }
-  co_return copied ? released : copied;
+  SnapshotRestore restore(client, walk, volume_id, std::move(name), std::move(request));
+  co_return co_await restore.restore_path();
 }
 
 }  // namespace quorumfs

@@ -107,6 +107,17 @@ Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::str
   return change_snapshots(client, std::move(request), client.get_operation_deadline());
 }
 
+Task<Result<void>> replace_snapshot_holder(Client& client, VolumeId volume_id, std::string name,
+                                           std::string old_holder, std::string new_holder) {
+  Request request = make_request(client, volume_id, name);
+  request.set_add_holder(std::move(new_holder));
+  request.set_replaced_holder(old_holder);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await change_snapshots(client, std::move(request), client.get_operation_deadline()));
+  // A catalog below format version 3 ignores `replaced_holder`.
+  co_return co_await release_snapshot(client, volume_id, std::move(name), std::move(old_holder));
+}
+
 Task<Result<void>> set_snapshot_schedule(Client& client, VolumeId volume_id,
                                          std::optional<uint32_t> hourly_count,
                                          std::optional<uint32_t> daily_count) {

@@ -33,6 +33,10 @@ Task<Result<void>> hold_snapshot(Client& client, VolumeId volume_id, std::string
                                  std::string holder);
 Task<Result<void>> release_snapshot(Client& client, VolumeId volume_id, std::string name,
                                     std::string holder);
+// The snapshot stays held. The two holders must differ. Errors: kNotFound; below format version 3,
+// kNoSpace if the snapshot has kMaxHolderCount holders.
+Task<Result<void>> replace_snapshot_holder(Client& client, VolumeId volume_id, std::string name,
+                                           std::string old_holder, std::string new_holder);
 
 // Sets how many snapshots each schedule keeps. An absent count is unchanged, and 0 stops the
 // schedule without a deletion.

@@ -61,6 +61,7 @@ Result<Record> change_listed_snapshot(proto::SnapshotList& list, const Request& 
     return make_snapshot_error(ErrorCode::kNotFound, request, "does not exist");
   std::set<std::string> holders(record->holders().begin(), record->holders().end());
   if (request.has_add_holder()) {
+    holders.erase(request.replaced_holder());
     holders.insert(request.add_holder());
   } else if (request.has_remove_holder()) {
     holders.erase(request.remove_holder());
@@ -139,10 +140,11 @@ proto::SnapshotRound SnapshotCatalog::get_active_round() const {
   return round;
 }
 
-Result<Record> SnapshotCatalog::apply_change(const Request& request, bool records_request) {
+Result<Record> SnapshotCatalog::apply_change(Request request, bool has_corrections) {
+  if (!has_corrections) request.clear_replaced_holder();
   proto::SnapshotList list = get_list(request.volume_id());
   // The records of snapshots have the ids of their creations and deletions.
-  if (records_request && !request.has_create_snapshot() && !request.has_delete_snapshot()) {
+  if (has_corrections && !request.has_create_snapshot() && !request.has_delete_snapshot()) {
     auto& request_ids = *list.mutable_recent_request_ids();
     if (std::ranges::count(request_ids, request.request_id()) > 0) return Record();
     if (request_ids.size() >= kMaxRecentRequestCount) request_ids.erase(request_ids.begin());

@@ -30,10 +30,11 @@ class SnapshotCatalog {
   // Has no volumes unless a round is unfinished.
   proto::SnapshotRound get_active_round() const;
 
-  // With `records_request`, a repetition of a hold, release or change of the schedule does nothing.
+  // With `has_corrections`, a repetition of a hold, release or change of the schedule does nothing,
+  // and `replaced_holder` applies.
   // Errors: those of kChangeSnapshots.
-  Result<proto::SnapshotRecord> apply_change(const proto::ChangeSnapshotsRequest& request,
-                                             bool records_request);
+  Result<proto::SnapshotRecord> apply_change(proto::ChangeSnapshotsRequest request,
+                                             bool has_corrections);
   // Gives `round_id` to the first requested snapshot of each volume, unless a round is unfinished.
   void start_round(SnapshotId round_id, int64_t time_ns);
   void finish_round(const proto::FinishRound& command);

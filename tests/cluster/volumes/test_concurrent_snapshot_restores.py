@@ -4,7 +4,7 @@ import subprocess
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 
 
@@ -28,9 +28,9 @@ def test_running_restore_holds_its_snapshot(start_cluster):
         cluster.run_command("snapshot", "delete", "/show", "monday")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="resume-onto-another-tree")
-def test_hold_of_a_killed_restore_resumes_only_its_own_copy(start_cluster):
-    cluster = start_cluster(node_count=14)
+@pytest.mark.parametrize("feature_version", [2, 3])
+def test_hold_of_a_killed_restore_resumes_only_its_own_copy(start_cluster, feature_version):
+    cluster = start_cluster(node_count=14, settings={"max_feature_version": feature_version})
     root = cluster.mounts[0]
     cluster.run_command("volume", "create", "/show")
     (root / "show").joinpath(*["d"] * 40).mkdir(parents=True)
@@ -48,14 +48,34 @@ def test_hold_of_a_killed_restore_resumes_only_its_own_copy(start_cluster):
     cluster.run_command("mkdir", "/copy")
     cluster.run_command("put", "-", "/copy/frame", input="newer")
     result = cluster.run_command(*arguments, check=False)
-    assert result.returncode == 0 or "no unfinished restore" in result.stderr, result.stderr
-    check_known_issue((root / "copy/frame").read_text() == "newer", "--resume replaced the file")
+    assert "no unfinished restore" in result.stderr
+    assert (root / "copy/frame").read_text() == "newer"
 
     cluster.run_command("rm", "-r", "/copy")
     cluster.run_command("mv", "/partial", "/copy")
+    other_source = ["snapshot", "restore", "/show", "monday", "d", "/copy", "--resume"]
+    assert "no unfinished restore" in cluster.run_command(*other_source, check=False).stderr
     cluster.run_command(*arguments)
     assert (root / "copy/frame").read_text() == "monday"
     cluster.run_command("snapshot", "delete", "/show", "monday")
+
+
+def test_hold_without_an_inode_resumes_only_an_empty_destination(start_cluster):
+    """0.6.0 leaves such a hold, as does a run that is killed just after its first creation."""
+    cluster = start_cluster(node_count=14, mount_count=0)
+    client = quorumfs.FileSystem(cluster.config_path)
+    client.create_volume("/show")
+    cluster.run_command("put", "-", "/show/frame", input="monday")
+    client.create_snapshot("/show", "monday")
+    client.hold_snapshot("/show", "monday", f"restore-{client.stat('/').inode}-copy")
+    client.mkdir("/copy")
+    cluster.run_command("put", "-", "/copy/frame", input="newer")
+    arguments = ["snapshot", "restore", "/show", "monday", ".", "/copy", "--resume"]
+    assert "no unfinished restore" in cluster.run_command(*arguments, check=False).stderr
+    client.unlink("/copy/frame")
+    cluster.run_command(*arguments)
+    assert client.listdir("/copy") == ["frame"]
+    client.delete_snapshot("/show", "monday")
 
 
 def test_sixteen_restores_of_one_snapshot_succeed_together(start_cluster):

@@ -116,7 +116,9 @@ def test_only_an_unfinished_restore_is_resumed(shared_cluster, volume):
     shared_cluster.run_command(*restore, f"{volume}/copy")
     kept_inode = (root / "copy/notes").stat().st_ino
     # A killed restore leaves its hold and partial files.
-    client.hold_snapshot(volume, "monday", f"restore-{client.stat(volume).inode}-copy")
+    source_id, copy_id, parent_id = (
+        client.stat(f"{volume}/{name}").inode for name in ["shot", "copy", "."])
+    client.hold_snapshot(volume, "monday", f"{source_id}-to-{copy_id}-restore-{parent_id}-copy")
     os.truncate(root / "copy/frames/1", 5)
     (root / "copy/latest").unlink()
     (root / "copy/latest").mkdir()
