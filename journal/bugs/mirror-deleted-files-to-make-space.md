@@ -24,10 +24,12 @@
 | 23 of 150 runs with `--copy-all` gave `already_exists` | Several threads created the staging directory | `EEXIST` is accepted for a directory (`test_concurrent_replacements_share_the_staging_directory`) |
 | A regression: with 11% free space, no run made progress after a re-render | Up to 128 staged copies shared that space, and all failed | After a lack of space, the copies run one at a time (`test_replacements_that_fit_only_one_at_a_time_are_copied`) |
 | A regression: a target without inodes did not recover from deleted directories and symlinks | Only regular files were removed | So are other inodes and empty directories (`test_target_without_inodes_recovers_from_deleted_directories`) |
-| A partial temporary file that is finished and renamed replaces the complete file before its update | Only a new inode spares its predecessor | None was built: `mirror-replaces-file-by-partial-one`. The update would have to run in the staging directory |
-| A full target keeps a staged tree that the source has deleted since | The removal looks only at the paths of snapshots | None was built: `mirror-needs-spare-space` |
-| A regression of that stop: the next run creates the directories of its snapshot again, although the source has deleted them | It must finish the phase first | None was built: `mirror-needs-spare-space`. `--copy-all` recovers |
+| A partial temporary file that is finished and renamed replaces the complete file before its update | Only a new inode spares its predecessor | [Fixed later](mirror-replaced-file-by-partial-one.md) |
+| A full target keeps a staged tree that the source has deleted since | The removal looks only at the paths of snapshots | It also looks below the staged inodes, and the run then repeats its phase (`test_full_target_recovers_from_the_deletion_of_staged_files`) |
+| A regression of that stop: the next run creates the directories of its snapshot again, although the source has deleted them | It must finish the phase first | The phase creates only the directories that get an existing inode. The comparison creates the others, and never stops a run (`test_run_with_a_staged_file_recovers_from_the_deletion_of_new_directories`). Neither fix has a cost |
 | A target volume lost its last complete snapshot | A removal in the last phase cleared the snapshot's name, to end the trust in the target | The name stays, because the next diff lists what was removed. The tester's trigger was already gone, so this has no test |
+
+A run still stops at the directories of a staged inode that the source has moved away again (`mirror-needs-spare-space`). It could continue only by deleting that inode, which is the loss in the second row.
 
 ## Two tests that failed once
 

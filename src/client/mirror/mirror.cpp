@@ -253,7 +253,10 @@ class Mirror {
     }
     if (state_.phase() != State::DELETING_OLD_SNAPSHOT) {
       QFS_CO_RETURN_IF_ERROR(co_await copy_changes());
-      if (failure_count_ == 0) state_.set_complete_snapshot_name(new_name);
+      if (failure_count_ == 0) {
+        QFS_CO_RETURN_IF_ERROR(co_await remove_retained_files());
+        state_.set_complete_snapshot_name(new_name);
+      }
       QFS_CO_RETURN_IF_ERROR(co_await store_phase(State::DELETING_OLD_SNAPSHOT));
     }
     // The last complete snapshot may have the only copy of what the source has lost.
@@ -265,6 +268,16 @@ class Mirror {
     state_.set_old_snapshot_name(new_name);
     state_.clear_new_snapshot_name();
     co_return co_await store_phase(State::IDLE);
+  }
+
+  Task<Result<void>> remove_retained_files() {
+    QFS_CO_ASSIGN_OR_RETURN(const auto names, co_await target_.list_names(kMirrorDirectoryName));
+    for (const std::string& name : names) {
+      if (name.starts_with(kRetainedFilePrefix))
+        QFS_CO_RETURN_IF_ERROR(
+            co_await target_.remove_tree(fmt::format("{}/{}", kMirrorDirectoryName, name)));
+    }
+    co_return {};
   }
 
   // Besides the old snapshot, a paused run or a restore of the source can have left others.
@@ -338,9 +351,12 @@ class Mirror {
       QFS_CO_RETURN_IF_ERROR(co_await store_phase(State::COPYING));
     }
     const Result<void> result = co_await update.add_new_links();
-    // The next run repeats this phase.
-    if (is_space_error(result)) std::ignore = co_await remove_deleted_files();
-    co_return result;
+    if (!is_space_error(result)) co_return result;
+    // The next run repeats this phase, unless the removals let this one do so.
+    if ((co_await remove_deleted_files()).value_or(0) == 0) co_return result;
+    has_removed_entries_ = true;
+    pass.stale_inode_ids = {state_.stale_inode_ids().begin(), state_.stale_inode_ids().end()};
+    co_return co_await TargetUpdate(pass, /*is_resumed=*/true).add_new_links();
   }
 
   Client& client_;

@@ -11,6 +11,9 @@ inline constexpr char kMirrorDirectoryName[] = ".quorumfs-mirror";
 inline constexpr char kMirrorLockPath[] = ".quorumfs-mirror/lock";
 inline constexpr char kMirrorStatePath[] = ".quorumfs-mirror/state";
 inline constexpr char kMirrorStagingPath[] = ".quorumfs-mirror/staging";
+// Names in kMirrorDirectoryName. Each is the last readable version of a moved file, whose path the
+// file that it replaces still has. They stay until a run succeeds.
+inline constexpr char kRetainedFilePrefix[] = "retained-";
 // A source that is itself a mirror's target has the reserved name too.
 inline constexpr char kSourceMirrorPath[] = ".quorumfs-mirror/source";
 inline constexpr size_t kMaxMirrorStateBytes = 1 << 20;

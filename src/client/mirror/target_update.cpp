@@ -1,5 +1,7 @@
 #include "client/mirror/target_update.h"
 
+#include <absl/strings/numbers.h>
+
 #include "client/transient_error.h"
 #include "io/runtime/concurrent_loop.h"
 
@@ -31,11 +33,11 @@ bool needs_staging(const DiffInode& inode) {
          find_kept_link(inode) == nullptr;
 }
 
-// Returns the links of the regular files that only the new snapshot has.
+// Returns the links of the files that only the new snapshot has.
 std::map<DiffLink, InodeId> list_new_file_links(const SnapshotDiff& diff) {
   std::map<DiffLink, InodeId> links;
   for (const auto& [inode_id, inode] : diff.inodes) {
-    if (!S_ISREG(inode.file_type) || !inode.links[kOldSide].empty()) continue;
+    if (S_ISDIR(inode.file_type) || !inode.links[kOldSide].empty()) continue;
     for (const DiffLink& link : inode.links[kNewSide]) links[link] = inode_id;
   }
   return links;
@@ -62,9 +64,8 @@ Task<Result<void>> TargetUpdate::stage_moved_inodes() {
     const DiffLink& link = *inode.links[kOldSide].begin();
     items.push_back({inode_id, get_target_path(kOldSide, link), link});
   }
-  // Its directory is removed or moved, and its successor may have lost its data.
-  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
-  std::ranges::move(list_replaced_files(new_file_paths), std::back_inserter(items));
+  // Its directory or its link is removed or moved, and its successor may have lost its data.
+  std::ranges::move(list_replaced_files(), std::back_inserter(items));
   const Result<void> staging = co_await create_private_directory(target_, kMirrorStagingPath);
   const auto stage_inode = [&](const Item& item) -> Task<Result<void>> {
     QFS_CO_RETURN_IF_ERROR(staging);
@@ -96,7 +97,7 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
       const bool is_mirror_state = link.name == kMirrorDirectoryName;
       // A replaced file stays until its successor is copied, which may have lost its data.
       if ((!is_in_deleted_directory || is_mirror_state) &&
-          !(S_ISREG(inode.file_type) && new_file_links.contains(link)))
+          (S_ISDIR(inode.file_type) || !new_file_links.contains(link)))
         items.push_back({inode_id, get_target_path(kOldSide, link, staged_paths), link});
     }
   }
@@ -111,21 +112,33 @@ Task<Result<void>> TargetUpdate::remove_old_links() {
 }
 
 Task<Result<void>> TargetUpdate::add_new_links() {
+  std::vector<Item> replaced_files = list_replaced_files();
   QFS_CO_ASSIGN_OR_RETURN(
       const std::vector<Item> failed_directories,
-      co_await process_items(list_directories(kNewSide), Order::kParentsFirst,
+      co_await process_items(list_required_directories(replaced_files), Order::kParentsFirst,
                              std::bind_front(&TargetUpdate::place_directory, this)));
   for (const Item& item : failed_directories) pass_.stale_inode_ids.insert(item.inode_id);
-  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
-  std::vector<Item> replaced_files = list_replaced_files(new_file_paths);
-  for (const Item& item : replaced_files)
-    pass_.stale_inode_ids.insert(new_file_paths.at(item.path));
+  // The successors of the others are updated first.
+  std::vector<Item> displaced_files;
+  std::erase_if(replaced_files, [&](const Item& item) {
+    const bool is_displaced = !diff_.inodes.at(item.successor_id).links[kOldSide].empty();
+    if (is_displaced) displaced_files.push_back(item);
+    return is_displaced;
+  });
+  for (const Item& item : replaced_files) pass_.stale_inode_ids.insert(item.successor_id);
   const auto place_replaced_file = [&](const Item& item) -> Task<Result<void>> {
     QFS_CO_RETURN_IF_ERROR(co_await place_existing_inode(item));
     co_return {};
   };
   QFS_CO_RETURN_IF_ERROR(
       co_await process_items(std::move(replaced_files), Order::kAny, place_replaced_file));
+  if (is_resumed_ && !displaced_files.empty()) {
+    QFS_CO_ASSIGN_OR_RETURN(const auto staged_paths, co_await list_staged_paths());
+    // The earlier run may have returned it to its path.
+    for (const Item& item : displaced_files) {
+      if (!staged_paths.contains(item.inode_id)) pass_.stale_inode_ids.insert(item.successor_id);
+    }
+  }
   const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> files;
   for (const auto& [inode_id, inode] : diff_.inodes) {
@@ -142,22 +155,33 @@ Task<Result<void>> TargetUpdate::add_new_links() {
                           co_await process_items(std::move(files), Order::kAny,
                                                  std::bind_front(&TargetUpdate::place_file, this)));
   for (const Item& item : files) pass_.stale_inode_ids.insert(item.inode_id);
+  QFS_CO_RETURN_IF_ERROR(
+      co_await process_items(std::move(displaced_files), Order::kAny,
+                             std::bind_front(&TargetUpdate::remove_or_return_replaced_file, this)));
   if (space_result_) co_return {};
-  // The comparison would remove the staged inodes. Only the names of temporary files have a suffix.
-  const auto names = co_await target_.list_names(kMirrorStagingPath);
-  if (has_error(names, ErrorCode::kNotFound)) co_return {};
-  QFS_CO_RETURN_IF_ERROR(names);
-  const auto is_inode = [](const std::string& name) { return name.find('.') == std::string::npos; };
-  co_return std::ranges::any_of(*names, is_inode) ? space_result_ : Result<void>();
+  // The comparison would remove the staged inodes.
+  QFS_CO_ASSIGN_OR_RETURN(const auto staged_paths, co_await list_staged_paths());
+  co_return staged_paths.empty() ? Result<void>() : space_result_;
 }
 
 Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId> recorded_ids) {
-  const std::map<std::string, InodeId> new_file_paths = list_new_file_paths();
+  QFS_CO_ASSIGN_OR_RETURN(const auto staged_paths, co_await list_staged_paths());
+  std::vector<Item> items;
+  for (Item& item : list_deleted_links()) {
+    if (item.successor_id != 0) {
+      const DiffInode& successor = diff_.inodes.at(item.successor_id);
+      if (successor.links[kOldSide].empty() || successor.is_changed) continue;
+    }
+    items.push_back(item);
+    item.path = staged_paths.contains(item.inode_id)
+                    ? staged_paths.at(item.inode_id)
+                    : get_target_path(kOldSide, item.link, staged_paths);
+    if (item.path != items.back().path) items.push_back(std::move(item));
+  }
   SnapshotSource old_source(pass_.client, {diff_.snapshots.volume_id, diff_.snapshots.old_id});
   const SnapshotReader reader(pass_.client);
   uint64_t removal_count = 0;
   const auto remove_file = [&](const Item& item) -> Task<Result<void>> {
-    if (new_file_paths.contains(item.path)) co_return {};
     QFS_CO_ASSIGN_OR_RETURN(const TargetStatus status, co_await target_.get_status(item.path));
     const DirectoryEntry entry{.inode_id = item.inode_id};
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
@@ -170,8 +194,8 @@ Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId
     // Otherwise it is half updated, a partial copy, or the inode of another snapshot.
     if (!attributes.is_regular_file() || !status.resembles_source(attributes)) {
       for (const SnapshotId snapshot_id : recorded_ids) {
-        const Result<SnapshotInode> inode =
-            co_await reader.resolve_path({diff_.snapshots.volume_id, snapshot_id}, item.path);
+        const Result<SnapshotInode> inode = co_await reader.resolve_path(
+            {diff_.snapshots.volume_id, snapshot_id}, get_target_path(kOldSide, item.link));
         if (inode ? inode->inode_id != item.inode_id : !has_error(inode, ErrorCode::kNotFound))
           co_return {};
       }
@@ -183,7 +207,7 @@ Task<Result<uint64_t>> TargetUpdate::remove_deleted_files(std::vector<SnapshotId
     co_return {};
   };
   QFS_CO_RETURN_IF_ERROR(
-      co_await process_items(list_deleted_links(), Order::kChildrenFirst, remove_file));
+      co_await process_items(std::move(items), Order::kChildrenFirst, remove_file));
   co_return removal_count;
 }
 
@@ -249,33 +273,65 @@ std::string TargetUpdate::get_target_path(
   return map_reserved_name(diff_.get_path(side, link, staged_paths));
 }
 
-std::map<std::string, InodeId> TargetUpdate::list_new_file_paths() const {
-  std::map<std::string, InodeId> paths;
-  for (const auto& [link, inode_id] : list_new_file_links(diff_))
-    paths[get_target_path(kNewSide, link)] = inode_id;
-  return paths;
+Task<Result<std::map<InodeId, std::string>>> TargetUpdate::list_staged_paths() {
+  std::map<InodeId, std::string> paths;
+  const auto names = co_await target_.list_names(kMirrorStagingPath);
+  if (has_error(names, ErrorCode::kNotFound)) co_return paths;
+  QFS_CO_RETURN_IF_ERROR(names);
+  // The names of temporary files have a suffix.
+  for (const std::string& name : *names) {
+    if (InodeId inode_id = 0; absl::SimpleAtoi(name, &inode_id))
+      paths[inode_id] = get_staged_path(inode_id);
+  }
+  co_return paths;
 }
 
 std::vector<TargetUpdate::Item> TargetUpdate::list_deleted_links() const {
+  std::map<std::string, InodeId> file_ids;
+  for (const auto& [inode_id, inode] : diff_.inodes) {
+    if (S_ISDIR(inode.file_type)) continue;
+    for (const DiffLink& link : inode.links[kNewSide])
+      file_ids[get_target_path(kNewSide, link)] = inode_id;
+  }
   const std::map<DiffLink, InodeId> new_file_links = list_new_file_links(diff_);
   std::vector<Item> items;
   for (const auto& [inode_id, inode] : diff_.inodes) {
     if (!inode.links[kNewSide].empty()) continue;
     for (const DiffLink& link : inode.links[kOldSide]) {
-      if (!new_file_links.contains(link))
-        items.push_back({inode_id, get_target_path(kOldSide, link), link});
+      if (new_file_links.contains(link)) continue;
+      Item& item = items.emplace_back(inode_id, get_target_path(kOldSide, link), link);
+      if (file_ids.contains(item.path)) item.successor_id = file_ids.at(item.path);
     }
   }
   return items;
 }
 
-std::vector<TargetUpdate::Item> TargetUpdate::list_replaced_files(
-    const std::map<std::string, InodeId>& new_file_paths) const {
+std::vector<TargetUpdate::Item> TargetUpdate::list_replaced_files() const {
   std::vector<Item> items = list_deleted_links();
   std::erase_if(items, [&](const Item& item) {
-    return !S_ISREG(diff_.inodes.at(item.inode_id).file_type) ||
-           !new_file_paths.contains(item.path);
+    return S_ISDIR(diff_.inodes.at(item.inode_id).file_type) || item.successor_id == 0;
   });
+  return items;
+}
+
+std::vector<TargetUpdate::Item> TargetUpdate::list_required_directories(
+    const std::vector<Item>& replaced_files) const {
+  std::vector<InodeId> pending_ids;
+  pending_ids.reserve(diff_.inodes.size());
+  for (const Item& item : replaced_files) pending_ids.push_back(item.successor_id);
+  for (const auto& [inode_id, inode] : diff_.inodes) {
+    if (!inode.links[kOldSide].empty()) pending_ids.push_back(inode_id);
+  }
+  std::set<InodeId> required_ids{root_id_};
+  while (!pending_ids.empty()) {
+    const InodeId inode_id = pending_ids.back();
+    pending_ids.pop_back();
+    if (!required_ids.insert(inode_id).second) continue;
+    for (const DiffLink& link : diff_.inodes.at(inode_id).links[kNewSide])
+      pending_ids.push_back(link.directory_id);
+  }
+  std::vector<Item> items = list_directories(kNewSide);
+  std::erase_if(items, [&](const Item& item) { return !required_ids.contains(item.inode_id); });
   return items;
 }
 
@@ -319,6 +375,8 @@ Task<Result<void>> TargetUpdate::place_file(const Item& item) {
       !pass_.stale_inode_ids.contains(item.inode_id)) {
     if (const Result<void> updated = co_await update_file(item); !updated) {
       pass_.stale_inode_ids.insert(item.inode_id);
+      if (is_transient_error(updated.error()) || has_error(updated, ErrorCode::kCorruption))
+        unreadable_ids_.insert(item.inode_id);
       co_return co_await pass_.check_no_outage(updated.error());
     }
   }
@@ -333,6 +391,29 @@ Task<Result<void>> TargetUpdate::place_file(const Item& item) {
     pass_.walk.add_to_entry_count(1);
   }
   co_return {};
+}
+
+Task<Result<void>> TargetUpdate::remove_or_return_replaced_file(const Item& item) {
+  const std::string staged_path = get_staged_path(item.inode_id);
+  const Result<TargetStatus> staged_status = co_await target_.get_status(staged_path);
+  if (has_error(staged_status, ErrorCode::kNotFound)) co_return {};
+  QFS_CO_RETURN_IF_ERROR(staged_status);
+  const Result<TargetStatus> status = co_await target_.get_status(item.path);
+  if (!has_error(status, ErrorCode::kNotFound)) QFS_CO_RETURN_IF_ERROR(status);
+  if (status && !pass_.stale_inode_ids.contains(item.successor_id)) {
+    const DirectoryEntry entry{.inode_id = item.successor_id};
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
+                            co_await source_.get_attributes(item.path, entry));
+    // TargetComparison corrects only its metadata.
+    if (status->resembles_source(attributes)) co_return co_await target_.remove_tree(staged_path);
+  }
+  pass_.stale_inode_ids.insert(item.successor_id);
+  if (status && unreadable_ids_.contains(item.successor_id)) {
+    QFS_CO_RETURN_IF_ERROR(co_await target_.rename_entry(
+        item.path, fmt::format("{}/{}{}-{}", kMirrorDirectoryName, kRetainedFilePrefix,
+                               item.successor_id, item.inode_id)));
+  }
+  co_return co_await target_.rename_entry(staged_path, item.path);
 }
 
 Task<Result<void>> TargetUpdate::update_file(const Item& item) {

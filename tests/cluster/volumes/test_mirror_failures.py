@@ -252,22 +252,81 @@ def test_target_without_inodes_recovers_from_deleted_directories(shared_cluster,
         check_mirror_run(shared_cluster, source.name, target, *arguments)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-replaces-file-by-partial-one")
+@pytest.mark.parametrize("moved_path", ["shot/frame.tmp", "next/frame"])
 def test_file_stays_until_the_moved_file_that_replaces_it_is_updated(
-        shared_cluster, source, tmp_path):
+        shared_cluster, source, tmp_path, moved_path):
     """A lack of space stands for any failure of the update."""
     with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
         arguments = ["--to-directory", target]
-        (source / "frame").write_text("complete")
-        (source / "frame.tmp").write_text("header")
+        for path, text in [("shot/frame", "complete"), (moved_path, "header")]:
+            (source / path).parent.mkdir(exist_ok=True)
+            (source / path).write_text(text)
         check_mirror_run(shared_cluster, source.name, target, *arguments)
-        write_at_offset(source / "frame.tmp", 6, bytes(2 << 20))
-        (source / "frame.tmp").rename(source / "frame")
+        write_at_offset(source / moved_path, 6, bytes(2 << 20))
+        if moved_path.startswith("shot"):
+            (source / moved_path).rename(source / "shot/frame")
+        else:
+            shutil.rmtree(source / "shot")
+            (source / "next").rename(source / "shot")
+        for _ in range(2):
+            assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+            assert (target / "shot/frame").read_bytes() == b"complete"
+        subprocess.run(["mount", "-o", "remount,size=4m", target], check=True)
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+def test_moved_file_that_replaces_another_is_updated_in_place(shared_cluster, source, any_target):
+    (source / "log").write_bytes(bytes(100_000))
+    (source / "log.1").write_text("earlier")
+    check_mirror_run(shared_cluster, source.name, *any_target)
+    write_at_offset(source / "log", 100_000, b"end")
+    (source / "log").rename(source / "log.1")
+    report = shared_cluster.get_report("mirror", source.name, "--name=offsite", *any_target[1:])
+    assert report["copied_bytes"] == 3
+    check_mirror_run(shared_cluster, source.name, *any_target)
+
+
+def test_target_keeps_both_files_while_the_source_cannot_read_the_moved_one(
+        start_cluster, tmp_path):
+    cluster = start_cluster_with_metadata_nodes(start_cluster, dead_timeout_ms=600_000)
+    cluster.run_command("volume", "create", "show")
+    client = quorumfs.FileSystem(cluster.config_path)
+    source, arguments = Path("show"), ["--to-directory", tmp_path]
+    cluster.run_command("put", "-", "show/log", input="today")
+    cluster.run_command("put", "-", "show/log.1", input="yesterday")
+    assert run_mirror(cluster, source, *arguments).returncode == 0
+    # A read needs only its own shards, so the appended bytes span all 10 data shards.
+    with client.open("show/log", "ab") as file:
+        file.write(b"later" * 2000)
+    client.rename("show/log", "show/log.1")
+    cluster.kill_nodes(range(5))
+    assert run_mirror(cluster, source, *arguments).returncode == 1
+    assert (tmp_path / "log.1").read_text() == "yesterday"
+    assert [path.read_text() for path in tmp_path.glob(".quorumfs-mirror/retained-*")] == ["today"]
+    cluster.start()
+    wait_until(lambda: run_mirror(cluster, source, *arguments).returncode == 0)
+    assert (tmp_path / "log.1").read_text() == "today" + "later" * 2000
+    assert not list(tmp_path.glob(".quorumfs-mirror/retained-*"))
+
+
+def test_symlink_stays_if_its_replacement_does_not_fit(shared_cluster, source, tmp_path):
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
+        arguments = ["--to-directory", target]
+        (source / "latest").symlink_to("v1")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        (source / "latest").unlink()
+        (source / "latest").write_bytes(bytes(2 << 20))
         assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
-        check_known_issue((target / "frame").read_bytes() == b"complete", "the old file is gone")
+        assert (target / "latest").readlink() == Path("v1")
+        (source / "latest").unlink()
+        (source / "latest").symlink_to("v2")
+        fill_file_system(target / "filler")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        assert (target / "latest").readlink() == Path("v1")
+        (target / "filler").unlink()
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-needs-spare-space")
 def test_full_target_recovers_from_the_deletion_of_staged_files(shared_cluster, source, tmp_path):
     with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", "nr_inodes=35",
                            "tmpfs") as target:
@@ -281,12 +340,9 @@ def test_full_target_recovers_from_the_deletion_of_staged_files(shared_cluster, 
         (source / "shot").rename(archive / "shot")
         assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
         shutil.rmtree(archive / "shot")
-        results = [run_mirror(shared_cluster, source, *arguments) for _ in range(2)]
-        assert all(result.returncode == 0 or "no_space" in result.stderr for result in results)
-        check_known_issue(results[-1].returncode == 0, results[-1].stderr)
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-needs-spare-space")
 def test_run_with_a_staged_file_recovers_from_the_deletion_of_new_directories(
         shared_cluster, source, tmp_path):
     with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", "nr_inodes=20",
@@ -300,6 +356,23 @@ def test_run_with_a_staged_file_recovers_from_the_deletion_of_new_directories(
             (source / f"scratch/{index}").mkdir(parents=True)
         assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
         shutil.rmtree(source / "scratch")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="mirror-needs-spare-space")
+def test_run_recovers_once_its_staged_file_has_left_the_new_directories(
+        shared_cluster, source, tmp_path):
+    with mount_file_system(tmp_path / "disk", "-t", "tmpfs", "-o", "nr_inodes=20",
+                           "tmpfs") as target:
+        arguments = ["--to-directory", target]
+        (source / "frame").write_text("pixels")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        archive = source.joinpath(*["archive"] * 30)
+        archive.mkdir(parents=True)
+        (source / "frame").rename(archive / "frame")
+        assert "no_space" in run_mirror(shared_cluster, source, *arguments).stderr
+        (archive / "frame").rename(source / "frame")
+        shutil.rmtree(source / "archive")
         results = [run_mirror(shared_cluster, source, *arguments) for _ in range(2)]
         check_mirror_run(shared_cluster, source.name, target, *arguments, "--copy-all")
         check_known_issue(results[-1].returncode == 0, results[-1].stderr)
