@@ -31,5 +31,14 @@ An operator must look into each volume.
 Its orphans still went to the root volume (`orphan-of-lost-volume`). The repair now creates the root again, with its old id and mode 0700, and scans a second time to give it a parent or a name.
 An entry that named the lost root is then valid again. The test is `test_lost_root_of_a_volume_with_orphans_is_created_again`.
 
-This does not help below version 3, or if the recovery undoes a conversion, so that the root exists as an ordinary directory. The orphan's whole tree would have to move to a volume that has snapshots, which a conversion refuses for good reason.
-The conversion can be repeated, and the orphan moved into the volume.
+## A conversion that the recovery undoes
+
+The root then exists as an ordinary directory, while other partitions still have inodes of its volume. The enclosing volume's snapshots gave `ENOENT` for all of them, not only for orphans.
+
+The repair now returns every such inode to the volume of that directory, before it names the orphans. The test is `test_undone_conversion_returns_all_inodes_to_the_enclosing_volume`.
+It costs two more scans of the namespace, in this case only.
+
+Moving the orphans to the root volume was rejected. Its older snapshots would see their rows, which have no stamps of that volume.
+That had seemed to rule out any move. But the enclosing volume had no snapshots at the conversion, and the recovery damages those that were taken since.
+
+Below version 3, no logged command of the repair can change an inode's volume or create `lost+found.ID` in it, and a replica of 0.6.0 would apply a new one differently (`orphan-of-lost-volume`).

@@ -22,6 +22,8 @@ constexpr int kScanAttemptCount = 3;
 // Bounds the memory, because the repair can run on a node.
 constexpr size_t kConcurrentScanCount = 4;
 constexpr size_t kConcurrentCorrectionCount = 32;
+// Until its directory is corrected, a new inode gets the volume of an undone conversion too.
+constexpr int kMaxReversalPassCount = 3;
 
 // The result is above the ids in the map, and differs from that of a concurrent command.
 uint64_t make_repair_id(AdminContext& cluster) {
@@ -69,7 +71,18 @@ class NamespaceRepair {
     // This waits for every transaction that has started. Only creations start afterwards, so the
     // names of the inodes below each inode_id_limit are constant during the scan.
     QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster_));
-    QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
+    QFS_CO_ASSIGN_OR_RETURN(CorrectionPlan plan, co_await scan_and_plan_corrections());
+    for (int pass_index = 0; pass_index < kMaxReversalPassCount; ++pass_index) {
+      const std::map<VolumeId, VolumeId> enclosing_ids = find_undone_conversions();
+      if (enclosing_ids.empty()) break;
+      QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+          statuses_.size(), kConcurrentScanCount,
+          [&](size_t id) { return reverse_conversions(id, enclosing_ids); }));
+      for (const auto& [volume_id, enclosing_id] : enclosing_ids)
+        cluster_.report_progress("The conversion of {} to a volume was undone.",
+                                 names_.get_path(volume_id));
+      QFS_CO_ASSIGN_OR_RETURN(plan, co_await scan_and_plan_corrections());
+    }
     QFS_CO_RETURN_IF_ERROR(co_await apply_corrections(plan));
     if (has_created_root_) {
       // The new root needs a name or a parent.
@@ -77,6 +90,48 @@ class NamespaceRepair {
       QFS_CO_RETURN_IF_ERROR(co_await apply_corrections(root_plan));
     }
     co_return co_await correct_volumes(/*have_names_changed=*/!plan.empty());
+  }
+
+  // Maps each volume that has inodes, but whose root is an ordinary directory again, to the volume
+  // of that directory. The latter had no snapshots at the conversion.
+  std::map<VolumeId, VolumeId> find_undone_conversions() const {
+    std::map<VolumeId, VolumeId> enclosing_ids;
+    if (!cluster_.view.check_feature(kCorrectionsFeature)) return enclosing_ids;
+    const NamespaceCheck::InodeStates& inodes = names_.get_inodes();
+    for (const auto& [inode_id, state] : inodes) {
+      if (!state.inode || state.inode->link_count == 0) continue;
+      const VolumeId volume_id = state.inode->volume_id;
+      const auto root = inodes.find(get_volume_root_id(volume_id));
+      if (root != inodes.end() && root->second.inode && root->second.inode->volume_id != volume_id)
+        enclosing_ids[volume_id] = root->second.inode->volume_id;
+    }
+    return enclosing_ids;
+  }
+
+  // `names_` lacks most files, so this scans the partition again.
+  Task<Result<void>> reverse_conversions(PartitionId partition_id,
+                                         const std::map<VolumeId, VolumeId>& enclosing_ids) {
+    proto::ScanInodesRequest scan;
+    scan.set_limit(kMaxPageLength);
+    while (true) {
+      QFS_CO_ASSIGN_OR_RETURN(
+          const proto::ScanInodesResponse page,
+          co_await query_partition(cluster_.group_client, partition_id, kScanInodes, scan));
+      const auto reverse_conversion = [&](size_t index) -> Task<Result<void>> {
+        const proto::InodeAttributes& inode = page.inodes(static_cast<int>(index));
+        if (inode.link_count() == 0 || !enclosing_ids.contains(inode.volume_id())) co_return {};
+        proto::CorrectNamespaceRequest request;
+        *request.mutable_state() = state_;
+        request.set_inode_id(inode.inode_id());
+        request.set_volume_id(enclosing_ids.at(inode.volume_id()));
+        QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode.inode_id(), request));
+        co_return {};
+      };
+      QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+          page.inodes_size(), kConcurrentCorrectionCount, reverse_conversion));
+      if (!page.has_more()) co_return {};
+      scan.set_start_inode_id(page.inodes().rbegin()->inode_id() + 1);
+    }
   }
 
   Task<Result<void>> apply_corrections(const CorrectionPlan& plan) {

@@ -103,6 +103,13 @@ Result<void> set_volume_root_flag(PartitionTables& tables, const Request& reques
 Result<void> correct_inode(PartitionTables& tables, const Request& request, int64_t time_ns) {
   InodeUpdate inode(tables, request.inode_id());
   QFS_RETURN_IF_ERROR(check_writable(inode.find_record(), request.inode_id(), 0));
+  if (request.has_volume_id()) {
+    // As in a conversion, the ctime stays and no version is preserved.
+    proto::InodeAttributes& attributes = *inode.change_internal_state().mutable_attributes();
+    attributes.set_volume_id(request.volume_id());
+    attributes.clear_is_converting();
+    return {};
+  }
   proto::InodeAttributes& attributes = inode.change_attributes(time_ns);
   if (request.has_link_count()) attributes.set_link_count(request.link_count());
   if (request.has_parent_id()) attributes.set_parent_id(request.parent_id());
@@ -138,7 +145,8 @@ Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& table
       }));
   if (((request.has_catalog_change() || request.has_volume_root_flag()) &&
        !tables.has_feature(kVolumesFeature)) ||
-      (request.orphan_volume_id() != kRootVolumeId && !tables.has_feature(kCorrectionsFeature))) {
+      ((request.orphan_volume_id() != kRootVolumeId || request.has_volume_id()) &&
+       !tables.has_feature(kCorrectionsFeature))) {
     return make_error(ErrorCode::kUnavailable, "the leader has not raised the format version yet");
   }
   if (request.has_catalog_change()) {

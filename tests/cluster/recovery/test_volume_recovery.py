@@ -129,9 +129,35 @@ def test_lost_root_of_a_volume_with_orphans_is_created_again(start_cluster, pare
     check_snapshots_and_mirrors(cluster)
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
-def test_orphan_of_an_undone_conversion_is_in_the_snapshots_of_the_root_volume(start_cluster):
+@pytest.mark.parametrize("enclosing_path", ["/", "/shows/"])
+def test_undone_conversion_returns_all_inodes_to_the_enclosing_volume(
+        start_cluster, enclosing_path):
     cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    if enclosing_path != "/":
+        cluster.run_command("volume", "create", enclosing_path)
+    path = f"{enclosing_path}tundra"
+    create_directory_in_partition(cluster, path, 1)
+    create_directory_in_partition(cluster, f"{path}/earlier", 0)
+    contents = write_file(cluster, f"{path}/earlier/frame", 4096)
+
+    def convert_directory():
+        cluster.run_command("volume", "create", "--existing", path)
+        create_directory_in_partition(cluster, f"{path}/orphan", 0)
+        write_file(cluster, f"{path}/orphan/frame", 0)
+
+    lose_changes_of_partition(cluster, 1, convert_directory)
+    assert cluster.get_report("volume", "usage", enclosing_path)["used_bytes"] == 4096
+    check_snapshots_and_mirrors(cluster)
+    cluster.run_command("snapshot", "create", enclosing_path, "monday")
+    cluster.run_command("snapshot", "restore", enclosing_path, "monday", ".", "/copy")
+    assert read_file(cluster, "/copy/tundra/earlier/frame") == contents
+    assert cluster.run_command("ls", "/copy").stdout.startswith("lost+found.")
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
+def test_orphan_is_in_the_snapshots_of_the_root_volume_before_version_3(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2],
+                            settings={"max_feature_version": 2})
     create_directory_in_partition(cluster, "/show", 1)
 
     def convert_directory():
