@@ -93,7 +93,7 @@ PageWriter::Comparison PageWriter::compare_pages(const Request& request, Range r
   for (uint64_t page = stored_offset; page < range.end; page += getpagesize()) {
     const Range piece{std::max(page, range.begin), std::min(page + getpagesize(), range.end)};
     const std::span<char> data(&result.merged_data[piece.begin - range.begin], piece.get_length());
-    // An attempt with an unknown outcome can have stored the data.
+    // Another client can have written the same data.
     if (get_stored_bytes(piece) == std::string_view(data.data(), data.size()) ||
         target.pages.is_unchanged(piece, get_stored_bytes({page, page + getpagesize()}))) {
       continue;
@@ -130,7 +130,8 @@ Task<Result<void>> PageWriter::write_part(Request& request, Range part) {
     const Result<void> result = co_await retry_operation(
         client_.get_runtime(), [&] { return attempt_write(request, remaining_ranges); },
         [&](const Error& error) {
-          return is_transient_error(error) && !has_expired(request.arrival_time);
+          return is_transient_error(error) && !request.has_unsettled_commit &&
+                 !has_expired(request.arrival_time);
         });
     if (!result && !has_error(result, ErrorCode::kWouldBlock)) co_return result;
     if (!result) ++mismatch_count;
@@ -179,13 +180,20 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
     if (target.verify_locks) QFS_CO_RETURN_IF_ERROR(co_await target.verify_locks());
     const std::vector<FileExtent> expected_extents = slice_extents(extents, range);
     std::vector<FileExtent> written_extents;
+    const TimePoint failure_time =
+        first_failure_ ? first_failure_->second : client_.get_runtime().get_time();
     const WriteOptions options{.expected_extents = &expected_extents,
+                               .settlement_deadline = options_.get_retry_deadline(
+                                   std::max(request.arrival_time, failure_time)),
                                .written_extents = &written_extents};
     const auto get_slice = [&](std::string_view data) {
       return data.substr(range.begin - compared_range.begin, range.get_length());
     };
     const Buffer data = Buffer::copy_from(get_slice(comparison.merged_data));
-    QFS_CO_RETURN_IF_ERROR(co_await client_.write_file(target.handle, range.begin, data, options));
+    const Result<WriteResult> result =
+        co_await client_.write_file(target.handle, range.begin, data, options);
+    request.has_unsettled_commit |= has_error(result, ErrorCode::kOutcomeUnknown);
+    QFS_CO_RETURN_IF_ERROR(result);
     target.pages.record_page_write(range.begin, get_slice(comparison.page_data));
     target.pages.record_extents(range, written_extents);
     page_copies_.add_pages(target.handle, range.begin, get_slice(comparison.page_data));

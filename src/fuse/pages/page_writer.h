@@ -39,7 +39,7 @@ class PageWriter {
   // Errors: kConflict if some pages cannot be merged with another client's changes; the others are
   // written.
   // Those of Client::read_file() and Client::write_file(). Transient ones only after no page write
-  // has succeeded until MountOptions::get_retry_deadline().
+  // has succeeded until MountOptions::get_retry_deadline(), or if a commit's outcome stays unknown.
   Task<Result<void>> write_pages(Target target, uint64_t offset, Buffer data);
 
  private:
@@ -53,6 +53,8 @@ class PageWriter {
     Buffer data;
     TimePoint arrival_time;
     RangeSet conflicts;
+    // Another client can have restored the old bytes since then, which a repetition would undo.
+    bool has_unsettled_commit = false;
   };
 
   // The result of comparing a range of a request with the cluster's pages.

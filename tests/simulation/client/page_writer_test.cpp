@@ -75,6 +75,28 @@ TEST_F(PageWriterTest, UnknownOutcomeIsRepeated) {
   }
 }
 
+TEST_F(PageWriterTest, CommitWithALostResponseDoesNotUndoALaterWrite) {
+  for (int i = 0; i < 2; ++i) ASSERT_EQ(write_pages(1, 4096), 0);
+  const Duration write_duration = elapsed;
+  int restored_count = 0;
+  for (int step = 0; step < 16; ++step) {
+    pages.record_contents(0, getpagesize(), std::string(getpagesize(), 'p'));
+    get_value(run(*second, second->write_file(file, 0, Buffer::copy_from("p"))));
+    bool is_restored = false;
+    EXPECT_TRUE(is_ok(write_page_beside("n", write_duration * step / 16, [&] {
+      block_responses_from_metadata("first");
+      simulator.run_for(1s);
+      is_restored = read_text(*second).starts_with("n");
+      if (is_restored) get_value(run(*second, second->write_file(file, 0, Buffer::copy_from("p"))));
+      simulator.run_for(3s);
+      simulator.unblock_all_links();
+    })));
+    restored_count += static_cast<int>(is_restored);
+    EXPECT_EQ(read_text(*second).front(), is_restored ? 'p' : 'n') << "step=" << step;
+  }
+  EXPECT_GT(restored_count, 0);
+}
+
 TEST_F(PageWriterTest, ChangeBetweenTheComparisonAndTheCommitIsKept) {
   ASSERT_EQ(write_pages(1, 4096), 0);
   const Result<void> result = write_page_beside("new", 0s, [&] {
