@@ -15,9 +15,31 @@ The finder's script then had no zeros in 6,235 calls, and none in 1,718 with 30 
 A page read that ends before a size that was recorded during it is now repeated, up to four reads in all. That covers every reply that passes a size.
 The finder then saw no zeros in about 6,400 calls, with up to 11 writers.
 
-**What remains,** by reading. A file can grow during all four reads, or between a refresh's drop of the page and its reply. The size must be raised before the leader stops waiting, so the wait ends after 150 ms. It is skipped while a page write or a resize waits for another mount.
+**That left these cases,** by reading. A file can grow during all four reads, or between a refresh's drop of the page and its reply. The size must be raised before the leader stops waiting, so the wait ends after 150 ms. It is skipped while a page write or a resize waits for another mount.
 
 **Cost.** The early size comes up to 150 ms later, and such an update drops the last page twice.
 With the repeated reads, the median append beside 10 other writers and `sendfile` took 127 ms instead of 80, at 12 ms of delay (one run each).
 
 **Test.** `test_sendfile_returns_no_zeros_for_the_appends_of_another_mount` failed 2 of 2 times without each part of the fix. Zeros beside an append of over 150 ms are its expected failure; it does not provoke them.
+
+## The other cases
+
+No single rule removes them all. In Linux 7.3, `fuse_splice_read` uses the page cache whatever the open flags are, and only the caller's own `O_DIRECT` avoids it.
+`FUSE_NOTIFY_STORE` raises the size before it copies its data, so the mount cannot fill the page's tail first. The finder's script showed four separate causes:
+
+| Cause | Fix | Calls with zeros, before and after |
+|---|---|---|
+| The drop was skipped during a page write or resize | It always runs, and page writes are answered early meanwhile | 196 of 2,582 and 0 of 1,479, beside stores at 2 ms of delay |
+| The fourth read of a page was answered although the file had grown | [`EINTR`](zeros-beside-truncation.md) | Not provoked |
+| The reply to a lookup raised the size without any drop | The kernel is made to ignore it while a page has zeros below that size | 6 of 3,547 and 4 of 11,488, with two writers and no delay |
+| A refresh sent a size that was recorded after its drop | It drops the page again before its reply | Then 0 of 15,637 |
+
+The last two were first taken for one. `fstat` in place of `stat` gave no zeros in 3,986 calls, which showed the lookup. A counter then showed a page with possible zeros at 641 replies of refreshes, during 4,866 appends.
+
+**What remains.** With stores to the last page and no delay, 31 of 5,085 calls still had zeros. By reading, the writeback of a page zeroes it beyond the kernel's size before any request, and a page fault cannot be refused.
+Also by reading: the kernel cannot be made to ignore the size in a reply to `SETATTR` or `LINK`, and `filemap_splice_read` can be preempted between taking the page and reading the size.
+
+**Cost.** An update that is blocked by a page write or resize can be acknowledged up to 75 ms later.
+
+**Tests.** `test_sendfile_returns_no_zeros_for_an_append_to_a_dirty_page` failed without the first fix. The last two need about 15 s of appends for a few failures, and have only the measurements above.
+`test_sendfile_returns_no_zeros_beside_stores_to_the_last_page` is expected to fail.

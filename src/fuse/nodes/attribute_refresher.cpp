@@ -166,21 +166,37 @@ Task<Result<void>> AttributeRefresher::end_size_inflation_under_page_lock(
   TaskScope scope(loop_);
   scope.spawn(detail::store_result(end_size_inflation(node), result));
   while (!co_await scope.join(loop_.get_time() + kPageLockTimeout)) {
-    const auto status = std::make_shared<struct statx>();
-    const auto read_status = [status, prefix = directory_name_prefix_](
-                                 const Descriptor& root, size_t index) -> Result<void> {
-      const std::string path =
-          fmt::format("{}/{}", format_directory_path(prefix, index), kFlushedName);
-      if (statx(root.get_number(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, status.get()) == 0)
-        return {};
-      return make_system_error(errno, "statx in the refresh directory");
-    };
-    const Result<void> read = co_await accessor_.run_call(node->node_id, read_status);
-    if (read && !raised_node_ids_.contains(node->node_id) &&
-        !node->kernel_attributes.is_inflated_offset(status->stx_size))
-      co_return read;
+    const Result<uint64_t> size = co_await read_kernel_size(node->node_id);
+    if (size && !raised_node_ids_.contains(node->node_id) &&
+        !node->kernel_attributes.is_inflated_offset(*size))
+      co_return Result<void>{};
   }
   co_return result.value_or(Result<void>{});
+}
+
+Task<Result<uint64_t>> AttributeRefresher::read_kernel_size(fuse_ino_t node_id) {
+  const auto status = std::make_shared<struct statx>();
+  const auto read_status = [status, prefix = directory_name_prefix_](const Descriptor& root,
+                                                                     size_t index) -> Result<void> {
+    const std::string path =
+        fmt::format("{}/{}", format_directory_path(prefix, index), kFlushedName);
+    if (statx(root.get_number(), path.c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, status.get()) == 0)
+      return {};
+    return make_system_error(errno, "statx in the refresh directory");
+  };
+  QFS_CO_RETURN_IF_ERROR(co_await accessor_.run_call(node_id, read_status));
+  co_return status->stx_size;
+}
+
+Task<bool> AttributeRefresher::may_exceed_size(const MountNode& node, uint64_t size) {
+  const KernelAttributes& attributes = node.kernel_attributes;
+  if (attributes.get_expected_size() <= size &&
+      attributes.get_possible_sizes().get_max_size() > size) {
+    const std::shared_ptr<Refresh> refresh = find_refresh(node);
+    if (refresh && refresh->sent_size > size) co_return true;
+    if ((co_await read_kernel_size(node.node_id)).value_or(0) > size) co_return true;
+  }
+  co_return attributes.get_expected_size() > size;
 }
 
 Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
@@ -356,7 +372,8 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
   }
   co_await wait_for_size_raises(node);
   // A larger size must not expose the zeros after the old end of the file.
-  co_await drop_zeroed_pages(node, node.kernel_attributes.get_expected_size());
+  refresh->checked_size = node.kernel_attributes.get_expected_size();
+  co_await drop_zeroed_pages(node, refresh->checked_size);
   const PossibleSizes& sizes = node.kernel_attributes.get_possible_sizes();
   // An asynchronous write whose submission overlaps a change of the size may have to be refused.
   if (node.writes.has_asynchronous_writes && node.writer_count > 0 && sizes.has_several_sizes()) {
@@ -436,9 +453,8 @@ bool AttributeRefresher::answer_own_request(fuse_req_t request, std::string_view
     reply_with_directory(request, name == directory_name_prefix_
                                       ? kParentDirectoryHandle
                                       : FileHandle{.inode_id = 0, .generation = access->index});
-  } else if (Refresh& refresh = *refreshes_.at(access->node_id);
-             refresh.node->lookup_count > 0 && (opcode == FUSE_MKNOD || name == kVerifiedName)) {
-    reply_with_file(request, refresh);
+  } else if (opcode == FUSE_MKNOD || name == kVerifiedName) {
+    scope_.spawn(answer_refresh(request, refreshes_.at(access->node_id)));
   } else {
     fuse_reply_err(request, ENOENT);
   }
@@ -481,6 +497,21 @@ void AttributeRefresher::reply_with_flushed_file(fuse_req_t request, fuse_ino_t 
   }
   ++node.lookup_count;
   fuse_reply_entry(request, &entry);
+}
+
+Task<void> AttributeRefresher::answer_refresh(fuse_req_t request,
+                                              std::shared_ptr<Refresh> refresh) {
+  MountNode& node = *refresh->node;
+  // A larger size can have been recorded since the start of the refresh.
+  while (refresh->checked_size < node.kernel_attributes.get_expected_size()) {
+    refresh->checked_size = node.kernel_attributes.get_expected_size();
+    co_await drop_zeroed_pages(node, refresh->checked_size);
+  }
+  if (node.lookup_count > 0) {
+    reply_with_file(request, *refresh);
+  } else {
+    fuse_reply_err(request, ENOENT);
+  }
 }
 
 void AttributeRefresher::reply_with_file(fuse_req_t request, Refresh& refresh) {

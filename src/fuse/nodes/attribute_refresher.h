@@ -48,6 +48,8 @@ class AttributeRefresher {
   Task<Result<void>> end_size_inflation(std::shared_ptr<MountNode> node);
   // The same for a page read. The refresh stores the size, but then waits for that read's pages.
   Task<Result<void>> end_size_inflation_under_page_lock(std::shared_ptr<MountNode> node);
+  // Returns whether the kernel has, or is about to get, a size above `size`.
+  Task<bool> may_exceed_size(const MountNode& node, uint64_t size);
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
@@ -82,6 +84,8 @@ class AttributeRefresher {
     std::shared_ptr<MountNode> node;
     TimePoint start_time;
     bool has_reached_mount = false;
+    // The pages with zeroed bytes below this size have been dropped.
+    uint64_t checked_size = 0;
     // Present from a reply with attributes until the end of that attempt.
     std::optional<uint64_t> sent_size;
     TimePoint send_time;
@@ -124,6 +128,7 @@ class AttributeRefresher {
   Task<Result<void>> wait_for_result(std::shared_ptr<Refresh> refresh);
   // Waits until a refresh can no longer store a size below `size`.
   Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
+  Task<Result<uint64_t>> read_kernel_size(fuse_ino_t node_id);
   Task<void> send_size(MountNode& node, uint64_t size);
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
@@ -131,6 +136,7 @@ class AttributeRefresher {
   Task<Result<void>> attempt_refresh(Refresh& refresh);
   void reply_with_directory(fuse_req_t request, FileHandle handle);
   void reply_with_flushed_file(fuse_req_t request, fuse_ino_t node_id, uint32_t opcode);
+  Task<void> answer_refresh(fuse_req_t request, std::shared_ptr<Refresh> refresh);
   void reply_with_file(fuse_req_t request, Refresh& refresh);
 
   MountContext& context_;

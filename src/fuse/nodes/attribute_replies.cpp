@@ -135,6 +135,9 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
     ++latest.link_count;
     selection.is_cacheable = false;
   }
+  // Only a refresh may raise the size, because it first drops the zeros after the old one.
+  if (!node.mapping.accesses.find_zeroed_ranges(latest.size).empty())
+    context.session.discard_earlier_attribute_replies(node.node_id);
   if (context.get_time() < node.stale_acl_expiry) selection.is_cacheable = false;
   // Another mount can end a frozen generation. `latest` can be from another hard link.
   const double cache_seconds = selection.is_cacheable && !attributes.may_need_recreation() &&

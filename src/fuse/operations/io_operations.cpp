@@ -7,6 +7,7 @@
 #include "client/immutable/writer_registry.h"
 #include "client/lock_manager.h"
 #include "fuse/caller/caller_locks.h"
+#include "fuse/caller/mapping_query.h"
 #include "fuse/caller/request_matching.h"
 #include "fuse/mount_context.h"
 #include "fuse/nodes/attribute_replies.h"
@@ -123,6 +124,10 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
   std::vector<FileExtent> extents;
   bool is_outdated = false;
   int read_count = 0;
+  // Only a watch lets an update correct the kernel's size.
+  const bool may_refuse_short_read =
+      call.number == SYS_sendfile && context.open_files.at(file.fh).watch != nullptr;
+  bool exposes_zeros = false;
   do {
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_page_read_start(context, *node, page_read, call));
     const uint64_t initial_size = node->kernel_attributes.get_expected_size();
@@ -134,11 +139,20 @@ KernelRequest::Handler handle_read(KernelRequest& request, fuse_ino_t node_id, s
       QFS_CO_RETURN_IF_ERROR(
           co_await context.attribute_refresher.end_size_inflation_under_page_lock(node));
     }
+    exposes_zeros =
+        may_refuse_short_read && data.size() < length &&
+        co_await context.attribute_refresher.may_exceed_size(*node, offset + data.size());
     // The kernel may already have a size that was recorded during the read.
     is_outdated = data.size() < length && node->kernel_attributes.get_expected_size() >
                                               std::max(initial_size, offset + data.size());
   } while (node->mapping.accesses.are_reads_suspended() ||
            (is_outdated && ++read_count < kMaxPageReadCount));
+  // sendfile(2) would return zeros up to the kernel's size. Its callers repeat it after EINTR.
+  if (exposes_zeros) {
+    node->kernel_attributes.record_change();
+    context.open_file_updater.start_invalidation(node->handle, {});
+    co_return make_error(ErrorCode::kInterrupted, "the file's size has changed during the read");
+  }
   record_page_read(context, *node, offset, length, data.get_view(), extents);
   context.session.reply_with_data(request.get_raw_request(), std::move(data));
   co_return Result<void>{};
@@ -415,6 +429,26 @@ KernelRequest::Handler reply_to_write(KernelRequest& request, const WriteArgumen
   co_return Result<void>{};
 }
 
+// The kernel copies from its page cache, which can have zeros after the end of a truncated source.
+// So this replaces the data of `write` by what the mount has read for that copy, which can be less.
+Task<void> replace_kernel_copy_data(KernelRequest& request, WriteArguments& write) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const SystemCall call = co_await context.caller_inspector.read_system_call(thread_id);
+  auto& copies = context.open_files.at(write.open_handle).kernel_copies;
+  auto entry = copies.extract(thread_id);
+  // A copy from another mount has no request of its own, so the entry can be of an earlier call.
+  if (!entry || call.number != SYS_copy_file_range || write.offset < entry.mapped().range.begin ||
+      is_on_other_device(thread_id, call.arguments[0],
+                         context.session.get_identity().device_number)) {
+    co_return;
+  }
+  const auto [range, data] = entry.mapped();
+  const size_t position = std::min(write.offset - range.begin, data.size());
+  write.data = data.get_slice(position, std::min(write.data.size(), data.size() - position));
+  if (write.offset + write.data.size() < range.end) copies.insert(std::move(entry));
+}
+
 KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments write,
                                        int file_flags) {
   // A core dump has no system call whose flags and length could be inspected.
@@ -422,8 +456,13 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
     QFS_CO_RETURN_IF_ERROR(co_await request.run_attempts<write_atomically>(write));
     co_return co_await reply_to_write(request, write, write.data.size());
   }
-  const std::shared_ptr<MountNode> node =
-      request.get_context().open_files.at(write.open_handle).node;
+  const OpenFile& file = request.get_context().open_files.at(write.open_handle);
+  const std::shared_ptr<MountNode> node = file.node;
+  if (file.kernel_copies.contains(request.get_caller().pid)) {
+    co_await replace_kernel_copy_data(request, write);
+    // The copy then returns a short count.
+    if (write.data.empty()) co_return co_await reply_to_write(request, write, 0);
+  }
   const bool is_size_inflated = node->kernel_attributes.is_size_inflated();
   QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
   // An asynchronous write does not raise the size if it was within it at its submission.
@@ -527,6 +566,8 @@ KernelRequest::Handler handle_copy_file_range(KernelRequest& request, fuse_ino_t
     } else if (range.get_length() <= kMaxSingleSpliceBytes) {
       // The kernel then copies with one ordinary write.
       context.open_files.at(source.fh).is_kernel_copy_source = true;
+      context.open_files.at(target.fh).kernel_copies[request.get_caller().pid] = {
+          {range.begin, range.begin + length}, write.data};
       fuse_reply_err(request.get_raw_request(), EXDEV);
       co_return Result<void>{};
     } else {

@@ -31,12 +31,14 @@ bool has_waiting_page_request(const MountNode& node) {
 }
 
 // sendfile(2) would return the zeros after `old_size` in the last page, so that page is dropped
-// first, unless that waits for another mount or exceeds `timeout`.
+// first, unless that exceeds `timeout`.
 Task<void> drop_last_page_and_raise_size(MountContext& context, MountNode& node, uint64_t old_size,
                                          Duration timeout) {
   const uint64_t size = node.kernel_attributes.get_expected_size();
-  if (old_size < size && !has_resize(context, node, size) && !has_waiting_page_request(node)) {
-    PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kRemoteChange,
+  if (old_size < size) {
+    // The caller then drops pages too, and must still acknowledge within the watch timeout.
+    if (has_resize(context, node, size) || has_waiting_page_request(node)) timeout /= 2;
+    PageAccessQueue::Access change(node.mapping.accesses, PageAccessQueue::Kind::kUrgentChange,
                                    {old_size, size});
     co_await run_with_deadline(context.page_invalidator.invalidate_pages(node.node_id, change),
                                context.get_time() + timeout);

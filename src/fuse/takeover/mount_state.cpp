@@ -34,8 +34,9 @@ static_assert(count_omitted_members<WriteState>() == 0);
 static_assert(count_omitted_members<ReservationState>() == 2);
 // `creation_predictor` is only a hint, and the open files restore `write_buffer`.
 static_assert(count_omitted_members<MountNode>() == 2);
-// The successor acquires `node`, `write_buffer`, `watch` and `mount_reference` again.
-static_assert(count_omitted_members<OpenFile>() == 4);
+// The successor acquires `node`, `write_buffer`, `watch` and `mount_reference` again. It does not
+// need `kernel_copies`.
+static_assert(count_omitted_members<OpenFile>() == 5);
 
 // The members of an OpenFile that refer to shared objects.
 struct FileReferences {
