@@ -15,4 +15,9 @@ inline bool is_transient_error(const Error& error) {
   return is_definite_refusal(error) || error.code == ErrorCode::kOutcomeUnknown;
 }
 
+// Whether the cluster has refused this client's key or program version, and so all its requests.
+inline bool is_client_refusal(const Error& error) {
+  return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kUnsupportedVersion;
+}
+
 }  // namespace quorumfs

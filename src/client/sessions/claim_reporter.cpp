@@ -1,5 +1,6 @@
 #include "client/sessions/claim_reporter.h"
 
+#include "client/transient_error.h"
 #include "protocol/claim_timing.h"
 
 namespace quorumfs {
@@ -65,9 +66,7 @@ Task<uint64_t> ClaimReporter::deliver_update(PartitionId partition_id,
     const Result<proto::UpdateClaimsResponse> response = co_await session_.send_renewal(
         partition_id, kUpdateClaims, request, runtime_.get_time() + kRequestTimeout);
     if (response) co_return response->sequence();
-    if (has_error(response, ErrorCode::kUnauthenticated) ||
-        has_error(response, ErrorCode::kUnsupportedVersion))
-      co_return kRefusedSequence;
+    if (is_client_refusal(response.error())) co_return kRefusedSequence;
     co_await runtime_.sleep_for(runtime_.add_jitter(kRetryDelay));
   }
 }

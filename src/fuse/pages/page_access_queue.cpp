@@ -60,7 +60,7 @@ Task<Result<void>> PageAccessQueue::Access::run_page_write(Task<Result<void>> co
   // The commit's timeout must not discard stores that only the suspension has taken from the
   // kernel.
   co_await queue_.progressed_.wait_until([this] {
-    return !queue_.are_reads_suspended_ ||
+    return !queue_.is_waiting_for_leader() ||
            (early_reply_number_ != 0 && early_reply_number_ <= queue_.awaited_reply_count_);
   });
   co_return co_await commit;
@@ -81,7 +81,7 @@ bool PageAccessQueue::Access::has_common_page(const Access& other) const {
 }
 
 bool PageAccessQueue::Access::has_predecessor() const {
-  if (kind_ == Kind::kPageRead && !has_started_ && queue_.are_reads_suspended_) return true;
+  if (kind_ == Kind::kPageRead && !has_started_ && queue_.is_waiting_for_leader()) return true;
   return std::any_of(queue_.accesses_.begin(), position_, [this](const Access* other) {
     if (!has_common_page(*other)) return false;
     if (other->kind_ == Kind::kPageWrite)
@@ -123,7 +123,7 @@ Task<void> PageAccessQueue::wait_for_answered_writes(Range range) {
 
 Task<bool> PageAccessQueue::wait_for_deferred_commits(Range range, Deadline deadline) {
   return progressed_.wait_until(
-      [this, range] { return !are_reads_suspended_ || !has_page_write(range); }, deadline);
+      [this, range] { return !is_waiting_for_leader() || !has_page_write(range); }, deadline);
 }
 
 Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline) {
@@ -133,6 +133,12 @@ Task<bool> PageAccessQueue::wait_for_page_writes(Range range, Deadline deadline)
 void PageAccessQueue::set_reads_suspended(bool is_suspended) {
   if (std::exchange(are_reads_suspended_, is_suspended) == is_suspended) return;
   had_pages_at_suspension_ |= is_suspended && !cached_pages_.empty();
+  is_client_refused_ = false;
+  progressed_.notify_all();
+}
+
+void PageAccessQueue::record_client_refusal() {
+  is_client_refused_ = true;
   progressed_.notify_all();
 }
 

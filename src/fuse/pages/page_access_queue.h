@@ -73,6 +73,9 @@ class PageAccessQueue {
   // While they are suspended, no page read starts.
   void set_reads_suspended(bool is_suspended);
   bool are_reads_suspended() const { return are_reads_suspended_; }
+  // For a suspension that no leader will end: page reads and commits start, and get the cluster's
+  // error. It lasts until the next change of the suspension.
+  void record_client_refusal();
   // Returns whether any suspension began with cached pages.
   bool had_pages_at_suspension() const { return had_pages_at_suspension_; }
   // For a node whose pages no watch can keep current.
@@ -106,6 +109,8 @@ class PageAccessQueue {
  private:
   friend class PageInvalidator;
 
+  bool is_waiting_for_leader() const { return are_reads_suspended_ && !is_client_refused_; }
+
   std::list<Access*> accesses_;
   WaitQueue progressed_;
   RangeSet cached_pages_;
@@ -118,6 +123,7 @@ class PageAccessQueue {
   // A call has waited for the page writes up to this number.
   uint64_t awaited_reply_count_ = 0;
   bool are_reads_suspended_ = false;
+  bool is_client_refused_ = false;
   bool had_pages_at_suspension_ = false;
   bool is_program_ = false;
   bool are_reads_refused_ = false;

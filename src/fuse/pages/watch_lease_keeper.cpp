@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/sessions/session_set.h"
+#include "client/transient_error.h"
 #include "fuse/mount_context.h"
 
 namespace quorumfs {
@@ -245,6 +246,12 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
     partition.is_uniform = false;
     for (const auto& [handle, lease] : partition.leases)
       lease->registration_id = partition.registration_id = 0;
+  }
+  if (!response && is_client_refusal(response.error())) {
+    for (const auto& [handle, lease] : partition.leases) {
+      if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle))
+        node->mapping.accesses.record_client_refusal();
+    }
   }
   if (!response || send_time < partition.send_time) co_return;
   const uint64_t registration_id = response->status().registration_id();

@@ -1,7 +1,10 @@
 import contextlib
 import errno
+import faulthandler
 import fcntl
+import mmap
 import os
+import signal
 import stat
 import subprocess
 import time
@@ -12,7 +15,9 @@ import pytest
 
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
-from mount_support import add_mount, expect_errno, open_descriptor, run_as_user
+from mount_support import (
+    FORK_CONTEXT, add_mount, expect_errno, open_descriptor, run_as_user, start_process,
+)
 from test_monitoring import find_free_address
 
 USER_ID = 1234
@@ -178,6 +183,13 @@ def test_takeover_replaces_the_key_of_a_mount_with_open_files(shared_cluster):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def replace_key(cluster, root, volume):
+    cluster.run_command(
+        "mount", "--takeover", root, "--pid-file", root.with_suffix(".pid"),
+        "--log-file", cluster.directory / "log" / f"{root.name}.log",
+        "--config", create_credential(cluster, "--volume", volume))
+
+
 def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
     volume = create_volume(shared_cluster)
     (shared_cluster.mounts[0] / volume[1:] / "closed").touch()
@@ -188,11 +200,41 @@ def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
             time.sleep(CLAIM_REPORT_SECONDS)
             shared_cluster.run_command("credential", "revoke", volume)
         time.sleep(CLAIM_REPORT_SECONDS)
-        shared_cluster.run_command(
-            "mount", "--takeover", root, "--pid-file", root.with_suffix(".pid"),
-            "--log-file", shared_cluster.directory / "log" / f"{root.name}.log",
-            "--config", create_credential(shared_cluster, "--volume", volume))
+        replace_key(shared_cluster, root, volume)
         assert os.read(descriptor, 100) == volume.encode()
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+def test_revocation_fails_the_accesses_to_a_mapping(shared_cluster, has_store):
+    def use_mapping():
+        faulthandler.disable()
+        with mmap.mmap(os.open(root / "file", os.O_RDWR), 0) as mapping:
+            assert mapping[:] == volume.encode()
+            if has_store:
+                mapping[:1] = b"x"
+            is_mapped.set()
+            assert may_continue.wait(120)
+            if not has_store:
+                return mapping[0]
+            with expect_errno(errno.EACCES):
+                mapping.flush()
+
+    volume = create_volume(shared_cluster)
+    is_mapped, may_continue = FORK_CONTEXT.Event(), FORK_CONTEXT.Event()
+    with mount_with_credential(shared_cluster, "--volume", volume, name=volume) as root:
+        process = start_process(use_mapping)
+        assert is_mapped.wait(60)
+        shared_cluster.run_command("credential", "revoke", volume)
+        # The expiry of the watch drops the page meanwhile.
+        time.sleep(CLAIM_REPORT_SECONDS)
+        if not has_store:
+            may_continue.set()
+            process.join(30)
+        replace_key(shared_cluster, root, volume)
+        may_continue.set()
+        process.join(30)
+        assert process.exitcode == (0 if has_store else -signal.SIGBUS)
+        assert (root / "file").read_text() == volume
 
 
 @pytest.mark.parametrize("right, command", [

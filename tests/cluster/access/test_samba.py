@@ -5,17 +5,21 @@ import os
 import re
 import subprocess
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import REPOSITORY_DIRECTORY, kill_process, wait_until
+from mount_support import add_mount
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
 USER_IDS = {"root": 0, "nobody": 65534, "artist": 1001, "supervisor": 1002}
 PASSWORD = "test"
+MANUAL = (REPOSITORY_DIRECTORY / "docs/samba.md").read_text()
 DIRECTORY_OPTIONS = ("private dir", "lock directory", "state directory", "cache directory",
                      "pid directory", "ncalrpc dir")
 # It runs in new namespaces, so its users and ports do not exist outside the test.
@@ -58,8 +62,7 @@ class SambaServer:
 
 @contextlib.contextmanager
 def run_samba(share_path):
-    manual = (REPOSITORY_DIRECTORY / "docs/samba.md").read_text()
-    share = re.search(r"```ini\n(.*?)```", manual, re.DOTALL)[1]
+    share = re.search(r"```ini\n(.*?)```", MANUAL, re.DOTALL)[1]
     with tempfile.TemporaryDirectory(prefix="quorumfs-samba-") as name:
         directory = Path(name)
         directory.chmod(0o755)
@@ -119,6 +122,30 @@ def test_permissions_from_an_smb_client_apply_to_smb_and_to_other_mounts(shared_
 
         subprocess.run(["setfacl", "-m", "u:1002:r", remote_directory / "frame"], check=True)
         assert server.get_error("supervisor", "get shot/frame copy") is None
+
+
+def test_listing_is_complete_after_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14)
+    names = {f"frame{index:03}" for index in range(300)}
+    for name in names:
+        (cluster.mounts[0] / name).touch()
+    options = re.search(r"quorumfs mount --config \S+ (.*)/mnt/render", MANUAL)[1].split()
+    node_indexes = range(cluster.node_count)
+    with add_mount(cluster, *options) as (root, _), run_samba(root) as server, \
+            ThreadPoolExecutor() as executor:
+        # The listing then takes about 30 s.
+        for index in node_indexes:
+            cluster.run_command("fault", f"node.{index}", "--network-delay-ms", 5)
+        listing = executor.submit(
+            server.run_client, "smbclient", "artist", "--timeout=100", "-c", "ls")
+        time.sleep(3)
+        assert not listing.done()
+        cluster.pause_nodes(node_indexes)
+        time.sleep(12)
+        cluster.resume_nodes(node_indexes)
+        for index in node_indexes:
+            cluster.run_command("fault", f"node.{index}", "--clear")
+        assert set(re.findall(r"frame\d+", listing.result().stdout)) == names
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue gateway-overwrite-of-frame")
