@@ -78,8 +78,11 @@ Task<Result<void>> TargetComparison::correct_entry(Entry& entry, DirectoryEntry 
   const FileAttributes& source = entry.source.attributes;
   QFS_CO_ASSIGN_OR_RETURN(entry.source.attributes,
                           co_await source_.get_attributes(path, std::move(source_entry)));
-  if (Result<TargetStatus> status = co_await target_.get_status(path);
-      !has_error(status, ErrorCode::kNotFound)) {
+  Result<TargetStatus> status = co_await target_.get_status(path);
+  if (has_error(status, ErrorCode::kCorruption)) {
+    // A recovery of the target has lost the entry's inode.
+    QFS_CO_RETURN_IF_ERROR(co_await remove_entry(path));
+  } else if (!has_error(status, ErrorCode::kNotFound)) {
     QFS_CO_ASSIGN_OR_RETURN(entry.status, std::move(status));
   }
   entry.is_stale = entry.is_stale && entry.status && entry.status->resembles_source(source);
