@@ -83,6 +83,15 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
   Result<FileAttributes> attributes;
   if (client.published_trees.has_directory(directory_id)) {
     attributes = co_await fetch_published_entry(client.published_trees, directory_id, name);
+    // The removal of a tree keeps the directories above a volume, but refuses their listings.
+    if (has_error(attributes, ErrorCode::kFileGone)) {
+      Result<FileAttributes> remaining = co_await fetch_entry(
+          client.cache, directory_id, name, *start_index, client.get_operation_deadline());
+      if (remaining && remaining->is_directory()) {
+        attributes = std::move(remaining);
+        client.cache.pin_entry(directory_id, name, *attributes, *start_index);
+      }
+    }
   } else {
     attributes = co_await fetch_entry(client.cache, directory_id, name, *start_index,
                                       client.get_operation_deadline());

@@ -76,6 +76,8 @@ Task<Result<void>> DirectoryPathFinder::refresh_entry(InodeId directory_id) {
   const InodeId parent_id = response.attributes().empty() ? 0 : response.attributes(0).parent_id();
   proto::ReadDirectoryRequest listing;
   listing.set_directory_id(parent_id);
+  // The parent can be in a published tree whose removal has started.
+  listing.set_is_for_removal(true);
   while (parent_id != 0) {
     QFS_CO_ASSIGN_OR_RETURN(const proto::ReadDirectoryResponse page,
                             co_await send_query(parent_id, kReadDirectory, listing));

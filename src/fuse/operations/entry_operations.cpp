@@ -89,7 +89,12 @@ Task<Result<PublishedEntry>> fetch_entry(MountContext& context, fuse_ino_t paren
                                          const std::string& name) {
   const std::shared_ptr<MountNode> directory = context.nodes.get_node(parent);
   if (PublishedTreeCache* cache = find_published_tree_cache(context, *directory)) {
-    co_return co_await cache->look_up_entry(directory->handle.inode_id, name);
+    Result<PublishedEntry> entry = co_await cache->look_up_entry(directory->handle.inode_id, name);
+    if (!has_error(entry, ErrorCode::kFileGone)) co_return entry;
+    // The client still finds the directories that the removal of the tree has kept.
+    auto remaining = co_await context.client.look_up_entry(directory->handle.inode_id, name);
+    if (!remaining || !remaining->is_directory()) co_return entry;
+    co_return PublishedEntry{.attributes = std::move(*remaining)};
   }
   co_await wait_for_freeze(context, {parent, name});
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,

@@ -62,9 +62,18 @@ Result<void> check_inode_mutable(const Operation& operation, const proto::Mutati
                     attributes.inode_id());
 }
 
-Result<void> check_entry_mutable(const proto::MutationRequest& request,
-                                 const proto::InodeAttributes& directory, bool entry_exists) {
+Result<void> check_entry_mutable(const proto::MutationRequest& request, const InodeUpdate& inode,
+                                 const proto::TransactionStep& step) {
+  const proto::InodeAttributes& directory = inode.get_attributes();
   if (!directory.is_immutable()) return {};
+  // A volume that has entered the tree during its publication outlasts its removal.
+  if (directory.is_removing() && step.old_entry().is_volume_root() &&
+      request.rename_entry().source_directory_id() == step.inode_id() &&
+      request.rename_entry().source_name() == step.name() &&
+      inode.get_tables().has_feature(kCorrectionsFeature)) {
+    return {};
+  }
+  const bool entry_exists = step.has_old_entry();
   const bool adds_entry = (request.has_create_inode() || request.has_link_inode()) && !entry_exists;
   const bool removes_entry = request.has_remove_entry() && entry_exists && !directory.is_removing();
   if (!adds_entry && !removes_entry && !request.has_rename_entry()) return {};

@@ -17,8 +17,8 @@ bool changes_contents(const proto::MutationRequest& request);
 Result<void> check_inode_mutable(const Operation& operation, const proto::MutationRequest& request,
                                  const InodeUpdate& inode);
 
-// For an entry of `directory` that `request` names. Errors: kNotPermitted.
-Result<void> check_entry_mutable(const proto::MutationRequest& request,
-                                 const proto::InodeAttributes& directory, bool entry_exists);
+// For the entry `step` of the directory `inode`, which `request` names. Errors: kNotPermitted.
+Result<void> check_entry_mutable(const proto::MutationRequest& request, const InodeUpdate& inode,
+                                 const proto::TransactionStep& step);
 
 }  // namespace quorumfs

@@ -152,8 +152,7 @@ Result<void> prepare_step(PartitionTables& tables, const Mutation& mutation,
     QFS_RETURN_IF_ERROR(prepare_entry(tables, inode.find_record(), step));
     QFS_RETURN_IF_ERROR(
         check_volume_in_scope(mutation.principal, inode.get_attributes().volume_id()));
-    QFS_RETURN_IF_ERROR(
-        check_entry_mutable(mutation.request, inode.get_attributes(), step.has_old_entry()));
+    QFS_RETURN_IF_ERROR(check_entry_mutable(mutation.request, inode, step));
     if (mutation.request.has_create_inode() && !inode.get_attributes().default_acl().empty()) {
       step.mutable_attributes()->set_default_acl(inode.get_attributes().default_acl());
     }

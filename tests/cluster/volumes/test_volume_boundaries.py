@@ -2,12 +2,15 @@
 
 import errno
 import os
+import signal
+import subprocess
 import uuid
 
 import pytest
 
 from known_issue import KnownIssue, check_known_issue
-from local_cluster import wait_until
+from library_support import quorumfs
+from local_cluster import BINARY, wait_until
 from mount_support import open_descriptor
 
 
@@ -43,3 +46,37 @@ def test_unnamed_file_is_linked_after_the_conversion_of_its_directory(start_clus
         except OSError as error:
             assert error.errno == errno.EXDEV
     check_known_issue((directory / "named").exists(), "linkat gives EXDEV")
+
+
+def test_volume_that_enters_a_tree_during_its_publication_outlasts_the_tree(start_cluster):
+    cluster = start_cluster(node_count=14)
+    root, client = cluster.mounts[0], quorumfs.FileSystem(cluster.config_path)
+    deep_path = "d/" * 40
+    (root / "tools" / deep_path).mkdir(parents=True)
+    tree_name = f".unpublishing-{client.stat('/tools').inode}"
+    for index in range(cluster.node_count):
+        cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 100)
+    with subprocess.Popen([BINARY, "publish", "--yes", "/tools", "--config", cluster.config_path],
+                          stderr=subprocess.PIPE, text=True) as publication:
+        try:
+            wait_until(lambda: client.is_published("/tools"))
+            publication.send_signal(signal.SIGSTOP)
+            for index in range(cluster.node_count):
+                cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 0)
+            for name in ["moved", "deleted"]:
+                client.create_volume(f"/tools/{deep_path}{name}")
+                cluster.run_command("put", "-", f"/tools/{deep_path}{name}/scene", input=name)
+        finally:
+            publication.send_signal(signal.SIGCONT)
+        assert "root of a volume" in publication.communicate()[1]
+    assert "is a volume" in cluster.run_command("unpublish", "/tools", check=False).stderr
+
+    path = f"{tree_name}/{deep_path}"
+    assert {volume["path"] for volume in cluster.get_report("volume", "list")["volumes"]} == {
+        "/", f"/{path}moved", f"/{path}deleted"}
+    assert (root / path / "moved/scene").read_text() == "moved"
+    cluster.run_command("mv", f"/{path}moved", "/show")
+    cluster.run_command("volume", "delete", "-r", f"/{path}deleted")
+    cluster.run_command("unpublish", f"/{tree_name}")
+    assert client.listdir("/") == ["show"] and (root / "show/scene").read_text() == "moved"
+    cluster.run_command("fsck")
