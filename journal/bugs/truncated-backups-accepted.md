@@ -39,7 +39,9 @@ reports transactions in flight.
   From feature version 2 on, the first leader raises the format version, which writes the header.
 - A first version required a segment table header for every lowercase tag. It refused each second backup, because of the first one's retention scope.
 
-Missing sessions, locks, claims, hints, mark requests and branch records are not detected by themselves.
+Missing sessions, locks, claims, hints, mark requests and branch records are not detected by themselves (`backup-check-misses-rows`), and no fix was built.
+By reading, none is possible: such rows expire or are erased without a counter, so a released backup that lacks them looks like one that was taken just after their end.
+The check only reads the backup, and costs the cluster nothing.
 
 ## Tests
 
