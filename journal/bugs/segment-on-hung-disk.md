@@ -9,7 +9,7 @@
 **Fix.** A quorum that is overdue for 0.6 s replaces its segment even by the same nodes, within the rate limit for slowness. A node notices the stall within 0.5 s.
 A first version waited 1 s for both, so the writes of that second failed.
 
-**Cost.** The first write takes about 0.7 s, and fails if the client has used up that rate limit. Three disks that stay that slow, without a spare node, cost each client a segment per 10 s.
+**Cost.** The first write takes about 0.7 s. Three disks that stay that slow, without a spare node, cost each client a segment per 10 s.
 
 **Test.** `SegmentOnAHungDiskIsReplacedWithoutASpareNode`.
 
@@ -24,6 +24,19 @@ That this also caused the original run is an inference: 15 refusals took about 7
 **Fix.** A write that times out already starts a probe of its silent nodes. If a node answers that probe while the older shard is still pending, it has a working disk, and the segment is replaced without a token.
 A node whose disks are all slow answers the shard first, so the rate limit still applies to it.
 
-**Not built.** A probe at each expired quorum would save the first write too. But probes pass through the journal, so they could overtake the large shards of an overloaded disk, and add segments to the overload.
+**Not built at first.** A probe at each expired quorum would save the first write too. But probes pass through the journal, so they could overtake the large shards of an overloaded disk, and add segments to the overload.
 
 **Tests.** `SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted` had 8 failed writes of 10 without the fix. `NodeThatIsAlsoSlowForProbesCausesNoSegmentsBeyondTheRateLimit` checks the cost.
+
+## The first write was still refused
+
+This was the known issue `first-write-to-hung-disk`. The probe started only when that write timed out.
+
+**Fix.** It starts when the quorum expires, but only for members that have answered nothing on that lane since the shard was sent. The timeout has the same condition.
+An overloaded disk still answers earlier shards, so it is not probed.
+
+On a real cluster, two pauses of 0.85 s used up the tokens before a disk was frozen. 4 of 8 clients then had one refusal each, and none has with the fix.
+
+**Cost.** One probe per silent node and client, 300 ms earlier than before.
+
+**Test.** `SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted` now permits no failure. It had one without the fix.
