@@ -19,7 +19,7 @@ Sending the vote request before the candidate's own sync would save one sync. It
 
 **Tests.** `SlowDiskElectionTest`. Without the first change, 12 of its 15 original cases failed. Without the second, `LeaderAppendsNothingWhileItsSuccessorSyncsItsVote` fails.
 
-## Disks that become slow during the election (open)
+## Disks that become slow during the election
 
 The real cluster still failed in 8 of 8 runs of up to five rounds, on loaded cores, with 21 to 148 refusals. The voters' disks became slow at intervals of a little over 100 ms, the leader's first. Both failed rounds whose terms were counted took three.
 
@@ -35,4 +35,31 @@ The real cluster still failed in 8 of 8 runs of up to five rounds, on loaded cor
 The last variant is a change of `Consensus::handle_vote` alone. It passed the simulations of replication, load and the cluster. On the real cluster it still failed 2 of 3 runs, with one refusal each, so it was not kept.
 It is a clear gain, and worth completing. The remaining refusal was not traced.
 
-**Test.** `ElectionWhileTheDisksBecomeSlowTakesUnderOneSecond` shows the issue.
+Traces of the simulation then showed two causes:
+
+1. A voter with a fast disk timed out and sent pre-votes. The slow voters granted those while their votes were being synced, and sent both responses together. So the next term began just as this one had its leader.
+2. The target of a transfer became slow during its own vote. The leader appended again after 300 ms, and the target lost with its shorter log.
+
+**Fix.** A voter ignores pre-votes until its vote is durable, and then for the duration of that write, up to 50 ms. A transfer lasts 450 ms, like its target's campaign. Neither changes which votes are granted.
+
+| Variant | Longest time without a leader |
+|---|---|
+| Unchanged | 1.16 to 1.44 s, 30 seeds |
+| The longer timer above; or pre-votes ignored until the vote is durable | Up to 1.0 s in 12 of 30 seeds each, from the second cause |
+| The latter, and the longer transfer | 1.4 s in 1 of 60: a pre-vote arrived between the last vote and the first append |
+| The longer timer, and the longer transfer | At most 0.6 s, 200 seeds |
+| **Pre-votes also ignored while the vote is delivered, and the longer transfer** | At most 0.6 s, 200 seeds |
+
+The last two are equal here. The timer was not chosen, because it would also delay the election after a failed takeover on fast disks.
+On the real cluster, 10 of 11 rounds took one term. The other took three, while a second cluster shared its processors.
+
+**Cost.** If the target of a transfer fails at that moment, writes wait 450 ms instead of 300.
+
+**Tests.** `ElectionWhileTheDisksBecomeSlowTakesUnderOneSecond` and `PreVoteIsIgnoredUntilTheCandidateCanHaveTheVote` fail without the fix.
+
+## The write window refuses writes on slow disks (open)
+
+Three of those 11 rounds still refused one or two of about 95 writes, twice seconds after the election. The three errors that were printed came from the write window.
+It shrinks above a commit latency of 117 ms, whether a queue or the disks cause that, and then holds a stored write until its deadline. This is the known issue `refusal-on-slow-disks`.
+
+**Test.** `FewWritersAreNotRefusedWhenSyncsRiseTo200Milliseconds`.

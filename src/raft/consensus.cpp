@@ -187,9 +187,13 @@ std::optional<proto::RaftWrite> Consensus::take_write() {
 }
 
 void Consensus::complete_write() {
-  context_.state.complete_write();
   last_write_duration_ = context_.now - write_start_times_.front();
   write_start_times_.pop_front();
+  if (!context_.state.is_vote_durable()) {
+    vote_delivery_time_ =
+        context_.now + std::min(last_write_duration_, context_.options.heartbeat_interval);
+  }
+  context_.state.complete_write();
 }
 
 void Consensus::take_messages(std::vector<OutgoingMessage>& messages) {

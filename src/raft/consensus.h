@@ -135,6 +135,8 @@ class Consensus {
   void extend_election_timer();
   // The time until which the election that this replica last took part in may be waiting for disks.
   TimePoint get_election_sync_deadline() const;
+  // True if this replica has voted in this term, and the candidate may not have the vote yet.
+  bool is_vote_in_transit() const;
   void handle_election_timeout();
   LogPosition get_required_position() const;
   bool can_campaign() const;
@@ -180,6 +182,8 @@ class Consensus {
   bool has_postponed_election_ = false;
   // Of the last vote or granted pre-vote for an election that has no leader yet.
   TimePoint support_time_;
+  // Until then the last durable vote may be on its way to the candidate.
+  TimePoint vote_delivery_time_;
   std::deque<TimePoint> write_start_times_;
   Duration last_write_duration_{0};
   int campaign_count_ = 0;

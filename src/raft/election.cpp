@@ -40,6 +40,11 @@ TimePoint Consensus::get_election_sync_deadline() const {
          kElectionWriteCount * std::min(write_duration, context_.options.election_timeout);
 }
 
+bool Consensus::is_vote_in_transit() const {
+  return context_.state.get_voted_for() != 0 &&
+         (!context_.state.is_vote_durable() || context_.now < vote_delivery_time_);
+}
+
 void Consensus::handle_election_timeout() {
   const Options& options = context_.options;
   if (const TimePoint deadline = get_election_sync_deadline(); context_.now < deadline) {
@@ -130,6 +135,8 @@ bool Consensus::may_support(const Message& request, uint64_t election_term) cons
 }
 
 void Consensus::handle_pre_vote(NodeId sender_id, const Message& request) {
+  // The sender's disk is faster. A response would let it end this term just as the votes arrive.
+  if (is_vote_in_transit()) return;
   const bool is_granted = may_support(request, request.term() + 1);
   Message& response = context_.add_message(sender_id, proto::RAFT_PRE_VOTE_RESPONSE);
   response.set_sequence(request.sequence());
@@ -142,6 +149,7 @@ void Consensus::handle_pre_vote(NodeId sender_id, const Message& request) {
     if (has_precedence) return;
     role_ = Role::kFollower;
   }
+  leader_monitor_.cancel_takeover();
   has_postponed_election_ = true;
   support_time_ = context_.now;
   election_time_ = std::max(election_time_, context_.now + context_.options.heartbeat_interval);

@@ -56,9 +56,10 @@ bool Leader::start_transfer(NodeId target_id) {
   transfer_target_id_ = target_id;
   Follower& target = *find_follower(target_id);
   // The target's vote may wait for an earlier write. An entry that this replica appended before the
-  // vote is durable would make the target lose the election.
+  // vote is durable would make the target lose the election. Its disk may also just have become
+  // slow, so the transfer lasts at least as long as the target's campaign.
   const Duration timeout = context_.options.election_timeout;
-  transfer_deadline_ = context_.now + timeout +
+  transfer_deadline_ = context_.now + timeout * 3 / 2 +
                        2 * std::min(target.response_timer.get_response_time(context_.now), timeout);
   target.needs_message = true;
   return true;

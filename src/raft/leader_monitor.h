@@ -28,7 +28,7 @@ class LeaderMonitor {
   void handle_response(NodeId sender_id, const Message& response);
   // Ends the monitoring until the next append.
   void stop_monitoring();
-  // Discards the late pings, because another voter is taking over.
+  // Discards the late pings, because another voter is taking over or campaigning.
   void cancel_takeover();
   // False if the leader is timely for this voter, or if this one takes over and has a lower rank.
   bool may_support_takeover(const Message& request) const;

@@ -69,6 +69,42 @@ TEST_F(SlowCommitTest, WriteDuringASyncOfAnotherPartitionIsRefusedInsteadOfUnkno
   EXPECT_TRUE(is_ok(append_text(*second, "c")));
 }
 
+// The shards and the commit of a write then take at most 400 ms each.
+TEST_F(SlowCommitTest, FewWritersAreNotRefusedWhenSyncsRiseTo200Milliseconds) {
+  constexpr int kWriterCount = 8;
+  Runtime& runtime = first->get_runtime();
+  const auto run_writer = [&]() -> Task<void> {
+    while (true) {
+      co_await runtime.sleep_for(runtime.add_jitter(20ms));
+      Result<WriteResult> result =
+          co_await first->write_file(file, kAppendOffset, Buffer::copy_from("b"));
+      results.push_back(std::move(result));
+    }
+  };
+  TaskScope writers(runtime);
+  for (int i = 0; i < kWriterCount; ++i) writers.spawn(run_writer());
+  for (Duration interval = 60ms; interval <= 100ms; interval += 40ms) {
+    simulator.run_for(1s);
+    const int leader_index = cluster.get_leader_indexes()[get_inode_partition(file.inode_id)];
+    for (int offset = 0; offset < kMetadataNodeCount; ++offset) {
+      const int index = (leader_index + offset) % kMetadataNodeCount;
+      for (const int host_index : {index, kMetadataNodeCount + index})
+        cluster.get_host(host_index).get_disk().set_injected_delay(200ms);
+      simulator.run_for(interval);
+    }
+    simulator.run_for(6s);
+    for (int index = 0; index < 2 * kMetadataNodeCount; ++index)
+      cluster.get_host(index).get_disk().set_injected_delay(0s);
+  }
+  size_t refusal_count = 0;
+  for (const Result<WriteResult>& result : results) {
+    EXPECT_FALSE(has_error(result, ErrorCode::kOutcomeUnknown));
+    refusal_count += !result;
+  }
+  check_known_issue(refusal_count == 0, "the write window refuses writes on slow disks",
+                    refusal_count);
+}
+
 TEST_F(SlowCommitTest, WriteThatWaitsForItsSettlementIsNotRefused) {
   const auto client = cluster.connect_client("third", {.waits_for_settlement = true});
   get_value(append_text(*client, "b"));

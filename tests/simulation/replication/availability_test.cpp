@@ -120,10 +120,9 @@ TEST(AvailabilityTest, WriteSucceedsWithinOneSecondWithFourVotersKilledOrPaused)
 }
 
 // A client sends a commit until 900 ms before its deadline, so a longer failover would end in
-// kOutcomeUnknown. At this round trip, about 1 failover in 200 does so with unscaled timeouts too.
-TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) {
+// kOutcomeUnknown.
+TEST(AvailabilityTest, FailoverOnASlowNetworkEndsWithinTheCommitReserve) {
   constexpr int kSeedCount = 200;
-  int late_failover_count = 0;
   for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
     SCOPED_TRACE(seed);
     ReplicatedCluster cluster(seed);
@@ -136,11 +135,8 @@ TEST(AvailabilityTest, FailoverWithScaledTimeoutsRarelyExceedsTheCommitReserve) 
     fail_four_voters(cluster, /*kills_voters=*/seed % 2 == 0);
     const TimePoint start_time = cluster.simulator.get_time();
     EXPECT_TRUE(is_ok(cluster.insert("a")));
-    late_failover_count += cluster.simulator.get_time() - start_time >= 900ms;
+    EXPECT_LT(cluster.simulator.get_time() - start_time, 900ms);
   }
-  EXPECT_LE(late_failover_count, kSeedCount / 50);
-  check_intermittent_issue(late_failover_count == 0,
-                           "failovers on a slow network exceed the reserve", late_failover_count);
 }
 
 // A saturated group has no takeovers.

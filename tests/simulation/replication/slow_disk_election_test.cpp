@@ -1,6 +1,5 @@
 // Elections in a group whose votes take longer to sync than the shortest election timeouts.
 #include "replicated_cluster.h"
-#include "support/known_issue.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -109,9 +108,7 @@ TEST_P(SlowDiskElectionTest, ElectionWhileTheDisksBecomeSlowTakesUnderOneSecond)
     for (NodeId node_id = 1; node_id <= kVoterCount; ++node_id) delay_disk(node_id, 0s);
     run_and_measure(11s);
   }
-  EXPECT_LT(max_duration, 3s);
-  check_intermittent_issue(max_duration < 1s, "an election wastes terms; ms without a leader",
-                           max_duration / 1ms);
+  EXPECT_LT(max_duration / 1ms, 1000);
 }
 
 }  // namespace

@@ -97,6 +97,50 @@ TEST_F(ConsensusTest, VoteIsSentOnlyOnceItIsDurable) {
   EXPECT_TRUE(exchange(3, make_message(proto::RAFT_VOTE, 3, {2, 2})).is_rejected());
 }
 
+TEST_F(ConsensusTest, PreVoteIsIgnoredUntilTheCandidateCanHaveTheVote) {
+  const Message pre_vote = make_message(proto::RAFT_PRE_VOTE, 3, {2, 2});
+  consensus_.handle_message(2, make_message(proto::RAFT_VOTE, 3, {2, 2}));
+  ASSERT_TRUE(consensus_.take_write());
+  consensus_.set_time(now_ += 100ms);
+  consensus_.handle_message(3, pre_vote);
+  consensus_.complete_write();
+  consensus_.handle_message(3, pre_vote);
+  const std::vector<OutgoingMessage> messages = take_messages();
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_EQ(messages[0].message.type(), proto::RAFT_VOTE_RESPONSE);
+
+  consensus_.set_time(now_ += Options().heartbeat_interval);
+  const Message response = exchange(3, pre_vote);
+  EXPECT_EQ(response.type(), proto::RAFT_PRE_VOTE_RESPONSE);
+  EXPECT_FALSE(response.is_rejected());
+}
+
+// Node 2 is the silent leader. Two campaigns in one term would split the votes.
+TEST_F(ConsensusTest, VoterThatGrantsAPreVoteAbandonsItsTakeover) {
+  exchange(2, make_message(proto::RAFT_APPEND, 2, {2, 2}));
+  // Node 3 first answers once the leader no longer counts as live.
+  const TimePoint first_response_time = now_ + Options().election_timeout * 2 / 3;
+  std::deque<Message> requests;
+  for (const TimePoint end_time = now_ + Options().election_timeout;
+       requests.empty() || requests.front().type() != proto::RAFT_TAKEOVER;) {
+    ASSERT_LT(now_, end_time);
+    consensus_.set_time(now_ += 1ms);
+    if (now_ >= first_response_time && !requests.empty()) {
+      consensus_.handle_message(
+          3, make_message(proto::RAFT_PING_RESPONSE, 2, {}, requests.front().sequence()));
+      requests.pop_front();
+    }
+    for (const OutgoingMessage& outgoing : take_messages()) {
+      if (outgoing.destination == 3) requests.push_back(outgoing.message);
+    }
+  }
+  ASSERT_FALSE(exchange(3, make_message(proto::RAFT_PRE_VOTE, 2, {2, 2})).is_rejected());
+  consensus_.handle_message(
+      3, make_message(proto::RAFT_TAKEOVER_RESPONSE, 2, {2, 2}, requests.front().sequence()));
+  consensus_.advance();
+  EXPECT_EQ(consensus_.get_term(), 2);
+}
+
 TEST_F(ConsensusTest, EntryIsAcknowledgedOnlyOnceItIsDurable) {
   Message append = make_message(proto::RAFT_APPEND, 2, {2, 2});
   encode_entry({.term = 2}, *append.mutable_entries());
