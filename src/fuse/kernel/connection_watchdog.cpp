@@ -38,7 +38,7 @@ void log_missing_watchdog(const char* operation) {
 }  // namespace
 
 ConnectionWatchdog::ConnectionWatchdog(dev_t device_number, int device_descriptor,
-                                       PauseGuard& pause_guard) {
+                                       PauseGuard& pause_guard, SplitWriteTable& split_writes) {
   const Descriptor abort_file = open_abort_file(device_number);
   if (abort_file.get_number() < 0) {
     log_missing_watchdog("open the connection's file in fusectl");
@@ -73,6 +73,7 @@ ConnectionWatchdog::ConnectionWatchdog(dev_t device_number, int device_descripto
       const timespec timeout{.tv_nsec = pause_guard.store_sizes_if_expired(STDOUT_FILENO).count()};
       if (sigtimedwait(&abort_signals, nullptr, &timeout) == kAbortSignal) break;
     }
+    split_writes.answer_remaining_parts(STDOUT_FILENO);
     _exit(write(STDIN_FILENO, "1", 1) == 1 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   if (process_id_ < 0) log_missing_watchdog("fork");

@@ -171,7 +171,7 @@ Result<void> KernelSession::adopt_connection(const Descriptor& device, const Mou
 Result<void> KernelSession::start_receiving(const std::string& mount_point) {
   QFS_ASSIGN_OR_RETURN(identity_, MountIdentity::read_from_path(mount_point));
   const int descriptor = get_device_descriptor();
-  watchdog_.emplace(identity_.device_number, descriptor, pause_guard_);
+  watchdog_.emplace(identity_.device_number, descriptor, pause_guard_, split_writes_);
   QFS_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   reply_writer_.emplace(loop_, descriptor);
   watch_ = loop_.watch_descriptor(descriptor, [this] { receive_requests(); });

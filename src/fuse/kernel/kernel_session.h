@@ -48,6 +48,7 @@ class KernelSession {
   // Lets the connection outlive this process, which must exit without destroying this object.
   void release_connection() { watchdog_->disarm_process(); }
   PauseGuard& get_pause_guard() { return pause_guard_; }
+  SplitWriteTable& get_split_write_table() { return split_writes_; }
   auto get_state_fields() {
     return std::tie(init_request_, negotiated_flags_, max_write_bytes_, covers_dead_mount_);
   }
@@ -158,6 +159,7 @@ class KernelSession {
   Buffer next_reply_payload_;
   std::optional<ReplyWriter> reply_writer_;
   PauseGuard pause_guard_;
+  SplitWriteTable split_writes_;
   std::optional<ConnectionWatchdog> watchdog_;
   std::function<void()> unmount_handler_;
   Callback unmount_callback_{[this] {

@@ -169,6 +169,7 @@ Task<Result<void>> invalidate_with_timeout(MountContext& context, const MountNod
 }
 
 struct WriteArguments {
+  uint64_t request_id = 0;
   uint64_t open_handle = 0;
   uint64_t offset = 0;
   Buffer data;
@@ -393,7 +394,9 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   OpenFile::SplitWrite split =
       take_split_write(context.open_files.at(write.open_handle), call, write.offset);
   split.next_offset = transfer.get_end_offset();
+  SplitWriteTable& written_parts = context.session.get_split_write_table();
   if (split.written_offset < split.next_offset) {
+    written_parts.remove_part(thread_id);
     const auto group = std::make_shared<WriteSequencer::Group>();
     const absl::Cleanup finish_group = [&] {
       group->finished.set();
@@ -413,6 +416,14 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
       co_return make_error(ErrorCode::kOutcomeUnknown, "the mount stopped during a split write");
     }
     context.open_files.at(write.open_handle).split_writes[thread_id] = split;
+  }
+  if (split.next_offset < split.end_offset || write.offset > split.start_offset) {
+    written_parts.record_part({.thread_id = static_cast<uint32_t>(thread_id),
+                               .length = static_cast<uint32_t>(write.data.size()),
+                               .request_id = write.request_id,
+                               .open_handle = write.open_handle,
+                               .next_offset = split.next_offset,
+                               .written_offset = split.written_offset});
   }
   co_return write.data.size();
 }
@@ -514,6 +525,7 @@ void handle_write(fuse_req_t request, fuse_ino_t, const char* data, size_t lengt
   MountContext& context = KernelSession::get_context(request);
   const bool clears_set_id_bits = KernelSession::get_write_flags(data) & FUSE_WRITE_KILL_SUIDGID;
   WriteArguments write{
+      .request_id = context.session.get_request_header().unique,
       .open_handle = file->fh,
       .offset = static_cast<uint64_t>(offset),
       .data = context.session.take_write_data(data, length),

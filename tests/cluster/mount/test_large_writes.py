@@ -316,9 +316,20 @@ def test_overwrite_that_fills_the_cluster_applies_nothing(start_cluster, write):
     assert path.read_bytes().count(value - 1) == length
 
 
-@pytest.mark.parametrize("signal_name", ["SIGTERM", pytest.param("SIGKILL", marks=pytest.mark.xfail(
-    raises=KnownIssue, strict=False, reason="the kernel counts only the answered requests"))])
-def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_cluster, signal_name):
+def expect_false_short_count(condition):
+    return pytest.mark.xfail(condition, raises=KnownIssue, strict=False,
+                             reason="known issue false-short-count")
+
+
+@pytest.mark.parametrize("signal_name, has_watchdog", [
+    ("SIGTERM", True),
+    pytest.param("SIGKILL", True, marks=expect_false_short_count(
+        os.geteuid() != 0 or not system_calls.has_kernel_version(7, 2))),
+    pytest.param("SIGKILL", False, marks=expect_false_short_count(True)),
+])
+def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(
+    start_cluster, signal_name, has_watchdog
+):
     cluster = start_cluster(node_count=14, mount_count=2)
     pid, length, results = cluster.get_pid(0, role="client"), 16 << 20, []
 
@@ -331,6 +342,9 @@ def test_result_of_a_large_append_is_true_after_a_signal_to_the_mount(start_clus
     def count_received_bytes():
         return int(Path(f"/proc/{pid}/io").read_text().split()[1])
 
+    if not has_watchdog:
+        for child_id in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            os.kill(int(child_id), signal.SIGKILL)
     descriptor = os.open(cluster.mounts[0] / "file", CREATE_FLAGS | os.O_APPEND)
     # SIGTERM follows the first request, and SIGKILL one that comes after the commit.
     signal_byte_count = count_received_bytes() + (1 << 19 if signal_name == "SIGTERM" else 5 << 20)
