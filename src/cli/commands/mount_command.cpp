@@ -167,6 +167,8 @@ class MountCommand final : public Command {
                            start_metrics_endpoint(loop.get_metrics(), metrics_address));
     }
     config.options.pins_directories = true;
+    // A workstation takes a directory's unchanged times as proof of unchanged entries.
+    if (options.device_minor != 0) config.options.use_read_leases = false;
     config.options.waits_for_settlement = options.is_hard;
     options.connection_timeout = config.options.operation_timeout;
     Client client(loop, *network, config.seeds, config.options);

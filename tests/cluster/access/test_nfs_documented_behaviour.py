@@ -101,3 +101,11 @@ def test_new_snapshot_changes_the_timestamps_of_its_list(shared_cluster, gateway
     old_timestamps = get_timestamps()
     shared_cluster.run_command("snapshot", "create", volume, "second")
     wait_until(lambda: get_timestamps() != old_timestamps)
+
+
+def test_gateway_reports_the_current_times_of_a_directory(gateway, directory):
+    exported_directory = gateway.mount_point / directory.name
+    for index in range(5):
+        old_mtime_ns = exported_directory.stat().st_mtime_ns
+        (directory / str(index)).touch()
+        assert exported_directory.stat().st_mtime_ns > old_mtime_ns
