@@ -5,13 +5,17 @@ import ctypes
 import errno
 import os
 import struct
+import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import wait_until
 from mount_support import add_mount, expect_errno, open_descriptor
+from mount_variants import repeat_in_background
 from test_kernel_attributes import requires_root
 
 pytestmark = requires_root
@@ -54,6 +58,31 @@ def test_handles_of_moved_entries_are_valid_on_a_new_mount(shared_cluster, share
             assert os.listdir(descriptor) == ["file"]
             assert Path(f"/proc/self/fd/{descriptor}").readlink() == expected_path
         assert get_handle(expected_path / "file") == file_handle
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue handle-of-moving-directory")
+def test_handle_of_a_directory_is_valid_during_its_moves(shared_cluster, shared_directories):
+    def move_directory():
+        (directory / "first/shot").rename(directory / "second/shot")
+        (directory / "second/shot").rename(directory / "first/shot")
+
+    directory, stale_count = shared_directories[0], 0
+    (directory / "first/shot").mkdir(parents=True)
+    (directory / "second").mkdir()
+    handle = get_handle(directory / "first/shot")
+    with add_mount(shared_cluster) as (root, _), repeat_in_background(move_directory):
+        deadline = time.monotonic() + 2
+        while time.monotonic() < deadline:
+            # It evicts the unused inodes of this mount.
+            subprocess.run(["mount", "-i", "-o", "remount", "--options-source", "disable", "none",
+                            root], check=True)
+            try:
+                with open_handle(root, handle):
+                    pass
+            except OSError as error:
+                assert error.errno == errno.ESTALE
+                stale_count += 1
+    check_known_issue(stale_count == 0, f"{stale_count} opens gave ESTALE")
 
 
 def test_handles_of_ended_generations_and_invalid_handles_are_stale(
