@@ -75,6 +75,23 @@ bool continues_split_write(const MountContext& context) {
              .split_writes.contains(header.pid);
 }
 
+// Returns whether this is the first change that the NFS server makes for a request, so that a
+// workstation can repeat that. Other attributes than the size are also set after a creation.
+bool starts_repeatable_change(const MountContext& context) {
+  const fuse_in_header& header = context.session.get_request_header();
+  switch (header.opcode) {
+    case FUSE_SETATTR:
+      return (reinterpret_cast<const fuse_setattr_in*>(&header + 1)->valid & FATTR_SIZE) != 0;
+    case FUSE_WRITE:
+      return belongs_to_caller(header) && !continues_split_write(context);
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return false;
+    default:
+      return header.opcode == FUSE_FALLOCATE || is_metadata_mutation(header.opcode);
+  }
+}
+
 bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
@@ -106,6 +123,8 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       node_id_(context_.session.get_request_header().nodeid),
       belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
       needs_write_access_(needs_write_access(context_.session.get_request_header())),
+      needs_gateway_check_(context_.nfs_gateway.has_isolation_monitor() &&
+                           starts_repeatable_change(context_)),
       scope_(runtime_) {
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
@@ -204,6 +223,11 @@ RequestOrigin KernelRequest::get_origin() const {
           : context_.nodes.get_node(node_id_)->handle;
   return write_origin_.value_or(
       RequestOrigin{handle.inode_id, caller_.uid, caller_.pid, handle.generation});
+}
+
+KernelRequest::Handler KernelRequest::run_after_gateway_check(Handler attempt) {
+  QFS_CO_RETURN_IF_ERROR(context_.nfs_gateway.check_change(caller_.pid));
+  co_return co_await attempt;
 }
 
 bool KernelRequest::should_retry(const Error& error) {

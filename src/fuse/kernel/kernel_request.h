@@ -44,7 +44,9 @@ class KernelRequest final : private WorkItem {
     return retry_operation(
         runtime_,
         [this, ... arguments = std::move(arguments)] {
-          return add_lock_verification(*this, opcode_, kHandler(*this, arguments...));
+          Handler attempt = add_lock_verification(*this, opcode_, kHandler(*this, arguments...));
+          return needs_gateway_check_ ? run_after_gateway_check(std::move(attempt))
+                                      : std::move(attempt);
         },
         [this](const Error& error) { return should_retry(error); });
   }
@@ -86,6 +88,7 @@ class KernelRequest final : private WorkItem {
 
   void start_interruptible_handler(Handler handler);
   Task<void> cancel_for_blocked_write(std::shared_ptr<MountNode> node, KernelLock lock);
+  Handler run_after_gateway_check(Handler attempt);
   bool should_retry(const Error& error);
   void reply_error(const Error& error);
   void release_caller(const Error& error);
@@ -109,6 +112,7 @@ class KernelRequest final : private WorkItem {
   fuse_ino_t node_id_;
   const bool belongs_to_caller_;
   const bool needs_write_access_;
+  const bool needs_gateway_check_;
   // Of a lookup or getxattr.
   std::string name_;
   // Of a lookup.

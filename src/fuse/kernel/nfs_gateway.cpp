@@ -90,6 +90,12 @@ Result<void> NfsGateway::check_hard_link(const FileAttributes& file,
                     directory.handle.inode_id, file.handle.inode_id);
 }
 
+Result<void> NfsGateway::check_change(pid_t thread_id) const {
+  Result<void> result = isolation_monitor_->check_contact();
+  if (result || !is_server_thread(thread_id)) return {};
+  return result;
+}
+
 void NfsGateway::add_lock_owner(fuse_ino_t node_id, uint64_t owner, pid_t thread_id) {
   lock_process_ids_[{node_id, owner}] = read_process_id(thread_id);
 }

@@ -3,9 +3,11 @@
 #include <fuse_lowlevel.h>
 
 #include <map>
+#include <optional>
 #include <tuple>
 
 #include "client/file_types.h"
+#include "fuse/kernel/isolation_monitor.h"
 #include "fuse/mount_options.h"
 
 namespace quorumfs {
@@ -31,6 +33,12 @@ class NfsGateway {
   // any user who may write `directory`. Errors: kNotPermitted.
   Result<void> check_hard_link(const FileAttributes& file, const FileAttributes& directory) const;
 
+  // For a gateway whose requests can outlast a failover.
+  void start_isolation_monitor(Client& client) { isolation_monitor_.emplace(client); }
+  bool has_isolation_monitor() const { return isolation_monitor_.has_value(); }
+  // Needs that monitor. Errors, only for the server's threads: those of check_contact().
+  Result<void> check_change(pid_t thread_id) const;
+
   // Call it before a thread of the server requests an fcntl lock.
   void add_lock_owner(fuse_ino_t node_id, uint64_t owner, pid_t thread_id);
   // Returns the FileLock::process_id of the owner's release by a close. See kAbandonedLockFlag.
@@ -40,6 +48,7 @@ class NfsGateway {
 
  private:
   bool is_active_;
+  std::optional<IsolationMonitor> isolation_monitor_;
   // By node id and lock owner.
   std::map<std::pair<fuse_ino_t, uint64_t>, pid_t> lock_process_ids_;
 };
