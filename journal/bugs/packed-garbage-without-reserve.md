@@ -14,9 +14,12 @@ The tester's script went from 9,009,008 to 1,001,008 bytes per node in one `gc r
 | Risk | Answer |
 |---|---|
 | Other writers use up the headroom too | Only that copy sets `may_use_headroom`. Segments that a backup retains are not copied |
-| One node refuses, and each pass leaves garbage on the others | The owner first probes each node without a reserve. A write may end beyond the limit of a probe |
+| One node refuses, and each pass leaves garbage on the others | The owner first probes each node without a reserve, which must have space for the largest shard |
 | A node of 0.6.0 ignores the flag | It counts as one that refuses. The log and the map are unchanged, so no finalization is needed |
 | Nodes that the source does not include only gain data | Placement prefers nodes with a reserve, after the spread over racks |
+
+**Regression.** The first probe succeeded with one byte left in a quarter of the headroom, and a write could use another quarter. With the simulation's small journal, that was less than a shard.
+Each pass then left a refused stripe on the other nodes, 14 MB in all, which `CompactionAvoidsNodesWhoseReserveIsExhausted` found.
 
 **Rejected by reading.** References to the columns of a stripe: a file of 50 KB covers half of the columns of a stripe of 1 MiB, so a few live files keep nearly all.
 Adding the headroom to the ordinary reserve: backfill and whole segments would take it, and the cluster would be as stuck as before.

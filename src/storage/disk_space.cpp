@@ -10,9 +10,8 @@ namespace {
 
 // This share of the file system is left for the index and for metadata.
 constexpr uint64_t kFileSystemHeadroomDivisor = 100;
-// A write of SpaceClass::kHeadroom starts within this share of the headroom, and ends within twice
-// the share, so that a successful probe implies space for a shard.
-constexpr uint64_t kWritableHeadroomPercent = 25;
+// For SpaceClass::kHeadroom.
+constexpr uint64_t kWritableHeadroomPercent = 50;
 // get_segment_byte_limit() relies on the rest of the reserve being left for compaction.
 constexpr uint64_t kRepairReserveDivisor = 5;
 // For the files of the index and of the replicas' store, if that is at most an eighth of all
@@ -97,9 +96,11 @@ bool DiskSpace::is_reserve_exhausted() const {
 }
 
 bool DiskSpace::has_space(uint64_t length, SpaceClass space_class) const {
-  const uint64_t headroom_percent =
-      space_class == SpaceClass::kHeadroom ? 2 * kWritableHeadroomPercent : 0;
-  return get_available_bytes(space_class) > 0 && length <= get_free_bytes(headroom_percent);
+  if (space_class == SpaceClass::kHeadroom) {
+    return (length > 0 ? length : get_shard_length(kMaxStripeLength)) <=
+           get_available_bytes(space_class);
+  }
+  return get_available_bytes(space_class) > 0 && length <= get_free_bytes();
 }
 
 }  // namespace quorumfs

@@ -36,6 +36,7 @@ class DiskSpace {
   uint64_t get_usable_bytes() const { return get_capacity_bytes() - get_reserve_bytes(); }
   uint64_t get_available_bytes(SpaceClass space_class) const;
   // A client write may end inside the reserve, so that a disk is full for all lengths at once.
+  // With kHeadroom, the `length` 0 of a probe stands for the largest shard.
   bool has_space(uint64_t length, SpaceClass space_class) const;
   // True if the free space is below the largest shard, and at most a quarter of the reserve.
   bool is_reserve_exhausted() const;

@@ -27,7 +27,7 @@ constexpr Duration kDiscardPollInterval = 50ms;
 constexpr Duration kMapUpdateDelay = 2s;
 // Other partitions copy into the same reserve.
 constexpr uint64_t kPrefixDivisor = 4;
-// Of each fragment. With the default journal, a disk's headroom holds the prefixes of 32
+// Of each fragment. With the default journal, a disk's headroom holds the prefixes of 64
 // partitions.
 constexpr uint64_t kHeadroomPrefixBytes = 1 << 20;
 

@@ -204,6 +204,8 @@ class PackedGarbageTest : public ExhaustedReserveTest {
   static constexpr int kFileCount = 90;
 
   PackedGarbageTest() {
+    // Half of the headroom must hold the largest shard.
+    options_.node.storage.journal_bytes = 2 << 20;
     options_.node.maintenance.is_compaction_enabled = false;
     start_cluster(kShardCount);
     for (int i = 0; i < kFileCount; ++i) {
@@ -229,10 +231,10 @@ TEST_F(PackedGarbageTest, GarbageOfPackedFilesIsFreedWithoutAnySpace) {
   EXPECT_LT(get_stored_bytes(), stored_bytes_ / 2);
 }
 
-TEST_F(PackedGarbageTest, NothingIsCopiedWhileANodeHasNoHeadroom) {
+TEST_F(PackedGarbageTest, NothingIsCopiedWhileANodeHasNoHeadroomForAShard) {
   SimulatedDisk& disk = cluster_->get_host(kMetadataNodeCount).get_disk();
   const DiskUsage usage = get_value(disk.get_usage());
-  disk.set_capacity(usage.capacity_bytes - options_.node.storage.journal_bytes / 2);
+  disk.set_capacity(usage.capacity_bytes - options_.node.storage.journal_bytes / 2 + (64 << 10));
   remove_files();
   const double write_count = get_metric("storage_shard_writes_total");
   EXPECT_TRUE(is_error(run_reclamation(), ErrorCode::kNoSpace));
