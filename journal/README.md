@@ -168,6 +168,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A backup retained later data in added partitions](bugs/backup-retains-added-partitions.md)
 - [One bad sector at a restart failed a whole disk](bugs/bad-sector-fails-disk.md)
 - [Locks on mapped files failed on a bind mount](bugs/bind-mount-locks.md)
+- [A bind-mounted file lost its contents in a namespace without a process](bugs/bind-mount-without-process.md)
 - [A bind-mounted file with a second name was not retained](bugs/bind-mounted-hard-link-unclaimed.md)
 - [A write waited behind a truncation if the file's opener had ended](bugs/blocked-write-after-opener-exit.md)
 - [A bootstrap that had failed on a bad disk could not be repeated](bugs/bootstrap-not-repeatable.md)
@@ -221,6 +222,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [On slow disks, each election wastes several terms](bugs/elections-on-slow-disks.md)
 - [Restores took an empty path as the root](bugs/empty-path-meant-root.md)
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
+- [With `attribute_timeout_ms`, changes by path gave `ESTALE` beside replacements](bugs/estale-with-cached-entries.md)
 - [One short pause stalled a mount with many open files](bugs/expiry-of-many-watches.md)
 - [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
 - [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
@@ -238,8 +240,10 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
+- [After a failover, the former gateway applied its old changes](bugs/former-gateway-applied-old-changes.md)
 - [A former owner could change the mode, and some changes kept a setuid bit](bugs/former-owner-changes-mode.md)
 - [A step of the wall clock froze a file under its writer](bugs/freeze-after-clock-step.md)
+- [`write-once -r on` froze the files of a killed writer and of a running restore](bugs/freeze-of-unfinished-files.md)
 - [Files froze under a writer, or after its death](bugs/freeze-under-a-writer.md)
 - [`write-once -r on` froze a file under its writer](bugs/freeze-under-earlier-writer.md)
 - [Frozen files through the gateways](bugs/frozen-files-through-gateways.md)
@@ -260,6 +264,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`get -r` cut files at an old size](bugs/get-stale-size.md)
 - [`get` truncated its destination first](bugs/get-truncates-destination.md)
 - [After a restore, the handles of a frame that was rendered again were stale](bugs/handle-of-frame-after-restore.md)
+- [The handle of a directory gives `ESTALE` during its move (not fixed)](bugs/handle-of-moving-directory.md)
 - [On a hard mount, a creation with O_RDWR gave ETIMEDOUT](bugs/hard-creation-times-out.md)
 - [`cluster init` misread fields of the host list](bugs/host-list-fields-misread.md)
 - [A test of the host resolver hangs](bugs/host-resolver-test-hangs.md)
@@ -330,6 +335,8 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A mirror to a directory on a mount emptied a nested volume](bugs/mirror-empties-volume-on-mount.md)
 - [A mirror run failed at a quota that its own removal had just cleared](bugs/mirror-fails-before-quota-follows.md)
 - [A mirror forgot the stale files below a directory that failed](bugs/mirror-forgets-stale-files.md)
+- [No mirror run replaced an entry whose inode the target had lost](bugs/mirror-kept-dangling-entry.md)
+- [A failed mirror run left an unfinished file in place of its predecessor](bugs/mirror-replaced-file-by-partial-one.md)
 - [A mirror succeeded although its target differed](bugs/mirror-succeeded-with-wrong-target.md)
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
 - [`mkdir -p` in a snapshot hid all snapshots](bugs/mkdir-hid-snapshots.md)
@@ -342,10 +349,12 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A new leader forgot that space was low](bugs/new-leader-forgets-low-space.md)
 - [A new leader probes each open segment again, with a request per fragment](bugs/new-leader-probes-twice.md)
 - [A new leader's scans delay the writes that its predecessor left undecided](bugs/new-leader-scans-delay-writes.md)
+- [`chmod 700` over NFS left the rights of an ACL's users](bugs/nfs-chmod-kept-the-mask.md)
 - [Three statements about NFS were untrue](bugs/nfs-documented-behaviour.md)
 - [The failover of an NFS gateway lost locks and ended listings](bugs/nfs-failover.md)
 - [The NFS gateway admitted users whom an ACL or a snapshot's ancestors refuse](bugs/nfs-gateway-ignored-acls.md)
 - [A workstation's locks were released before their reclaim](bugs/nfs-locks-released-before-reclaim.md)
+- [An NFS reply said that a changed directory was unchanged](bugs/nfs-reply-hid-remote-creation.md)
 - [Over NFS, a user could link another user's private file](bugs/nfs-unprotected-hard-links.md)
 - [Three faults of an NFS gateway's one process](bugs/nfs-workstations-shared-one-process.md)
 - [`node --check` skipped the directories of a running node](bugs/node-check-of-running-node.md)
@@ -355,6 +364,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An old descriptor changed a recreated file's extended attributes](bugs/old-handle-sets-attribute.md)
 - [One old `..` in a covered mount, not diagnosed](bugs/old-parent-in-covered-mount.md)
 - [`..` of a moved directory was the old parent on a slow cluster](bugs/old-parent-on-a-slow-cluster.md)
+- [`..` of a moved directory is the old parent while that changes (not fixed)](bugs/old-parent-while-it-changes.md)
 - [Six older records of the mount, run again](bugs/older-records-of-the-mount.md)
 - [One entry stopped a mirror for ever](bugs/one-entry-stopped-a-mirror.md)
 - [An open during the mount's own append left a short size](bugs/open-during-append.md)
@@ -368,7 +378,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)
 - [An io_uring write was taken for the next part of an append](bugs/overwrite-taken-for-part-of-append.md)
 - [The installation did not apply the `net.core` settings](bugs/package-socket-buffers.md)
-- [A cluster without a reserve frees nothing of packed files](bugs/packed-garbage-without-reserve.md)
+- [A cluster without a reserve freed nothing of packed files](bugs/packed-garbage-without-reserve.md)
 - [Two mounts that appended to a buffered file and mapped it waited for each other](bugs/page-read-beside-buffered-write.md)
 - [Page writes landed after an open with O_TRUNC](bugs/page-writes-after-truncating-open.md)
 - [The restart of a mount fenced the holders of its valid locks](bugs/parked-mount-fences-holders.md)
@@ -430,12 +440,14 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
 - [Repair stalled on a full cluster of unequal nodes](bugs/repair-stalls-on-unequal-nodes.md)
+- [A repeated page write undid another client's write](bugs/repeated-page-write.md)
 - [A repeated release undid a later hold](bugs/repeated-release-undid-hold.md)
 - [`syncfs` failed for as long as a file with dropped writes was open](bugs/repeated-syncfs-error.md)
 - [Replaced voters and three old disks undid a write and a delete](bugs/replaced-voters-elect-leader.md)
 - [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
 - [A replica was deleted by a map that had been replaced](bugs/replica-deleted-by-replaced-map.md)
 - [At a quota, a renderer emptied every frame and exited with 0](bugs/rerender-at-quota.md)
+- [Repeated restarts postpone reclamation (open)](bugs/restarts-postpone-reclamation.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
 - [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
 - [After a restore, a leased write to a discarded file gave `ETIMEDOUT`](bugs/restore-leased-write-errno.md)
@@ -449,11 +461,13 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
 - [`credential revoke` never succeeded while a node's first disk had failed](bugs/revocation-with-failed-disk.md)
+- [A revoked mount hung the programs with mappings, and refused a new key](bugs/revoked-mount-hangs-mappings.md)
 - [A revoked mount could not load a new key](bugs/revoked-mount-refused-takeover.md)
 - [Merging and compaction took space that they could not give back](bugs/rewrites-fill-the-cluster.md)
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
 - [A quick rolling restart refuses writes although only one node is down](bugs/rolling-restart-refuses-writes.md)
 - [Route checks keep overloaded leaders overloaded](bugs/route-checks-sustain-an-overload.md)
+- [A Samba listing lacked files after an outage](bugs/samba-listing-omits-files.md)
 - [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
 - [A scrub pass repaired only the first unreadable region of a fragment](bugs/scrub-stops-at-first-bad-sector.md)
 - [A seal omitted ranges of files and backups](bugs/seal-omits-ranges.md)
@@ -476,6 +490,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A slow disk beside a hung one stays locked after the node's stop](bugs/slow-disk-stays-locked.md)
 - [Three slow disks failed most writes](bugs/slow-disks-fail-writes.md)
 - [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
+- [A failover on a slow network exceeded the commit reserve](bugs/slow-network-failover.md)
 - [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
@@ -541,6 +556,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A test expected `ESTALE` for a commit that a restore had overtaken](bugs/unknown-append-across-restore.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
+- [`unpublish` made a volume unreachable](bugs/unpublish-hid-a-volume.md)
 - [`unpublish` left an empty listing for a process that had entered before `publish`](bugs/unpublished-empty-listing.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
@@ -561,4 +577,4 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes kept set-id bits](bugs/writes-kept-set-id-bits.md)
 - [Wrong shards stayed in backups and after unverified rebuilds](bugs/wrong-shards-not-corrected.md)
 - [A removed ACL took effect again in copies on XFS](bugs/xfs-restored-removed-acl.md)
-- [`sendfile` and a small copy return zeros beside a truncation (open)](bugs/zeros-beside-truncation.md)
+- [`sendfile` and a small copy returned zeros beside a truncation](bugs/zeros-beside-truncation.md)

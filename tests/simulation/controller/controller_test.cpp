@@ -4,6 +4,7 @@
 #include "common/key_encoding.h"
 #include "controller/bootstrap.h"
 #include "protocol/controller_methods.h"
+#include "support/known_issue.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -185,6 +186,27 @@ TEST_P(ControllerTest, ColdStartKeepsTheEpochAndRefusesASecondBootstrap) {
   EXPECT_GT(get_value(call_controller(kRaiseEpoch)).epoch(), epoch);
   EXPECT_FALSE(get_value(simulator_.run_task(
       host_, bootstrap_cluster(client_->get_rpc_client(), addresses, 4, host_.get_time() + 5s))));
+}
+
+TEST(EpochTimerTest, RepeatedRestartsDoNotPostponeTheNextEpoch) {
+  constexpr Duration kEpochInterval = 20s;
+  Simulator simulator(1);
+  SimulatedCluster::Options options;
+  options.node.controller.epoch_interval = kEpochInterval;
+  SimulatedCluster cluster(simulator, options);
+  const auto get_epoch = [&] {
+    return cluster.find_node(0)->get_cluster_view().get_map()->epoch();
+  };
+  const Epoch initial_epoch = get_epoch();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    for (int index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.crash_node(index);
+      ASSERT_TRUE(is_ok(cluster.start_node(index)));
+    }
+    simulator.run_for(kEpochInterval / 2);
+  }
+  check_known_issue(get_epoch() > initial_epoch, "a restart resets the epoch's timer", get_epoch());
+  EXPECT_TRUE(simulator.run_until([&] { return get_epoch() > initial_epoch; }, kEpochInterval));
 }
 
 TEST_P(ControllerTest, RandomCrashesDuringReplicaMovesConverge) {
