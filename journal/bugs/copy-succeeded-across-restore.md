@@ -13,6 +13,7 @@ The partial directory survived the restore, and the final rename checked nothing
 ## Fix
 
 `RollbackDetector` compares the partitions' lineages at the start and the end. It asks three nodes, because a paused process has an old map. `put`, `restore-path`, `snapshot restore`, conversions and mirrors use it.
+A model testing the operator's tools later saw `publish` succeed with 258 of 601 directories unpublished, so `publish` and `unpublish` use it too.
 
 ## Rejected and wrong
 
@@ -20,7 +21,7 @@ A rollback was assumed to end the generation of a file that is being written. It
 
 ## Tests
 
-`test_copy_across_a_restore_fails`, `test_put_across_a_restore_keeps_the_old_file`
+`test_copy_across_a_restore_fails`, `test_put_across_a_restore_keeps_the_old_file`, `test_publication_across_a_restore_fails`
 
 ## Cost
 

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "client/path_resolution.h"
+#include "client/tree/rollback_detector.h"
 #include "client/tree/tree_removal.h"
 
 namespace quorumfs {
@@ -109,6 +110,7 @@ Task<Result<std::string>> rename_for_removal(Client& client, const EntryLocation
 Task<Result<PublicationReport>> publish_tree(Client& client, TreeWalk& walk, std::string path,
                                              PublicationOptions options) {
   QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kPublishedTreeFeature));
+  const RollbackDetector rollbacks(client);
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes top, co_await resolve_path(client, path));
   if (!top.is_directory())
     co_return make_error(ErrorCode::kNotDirectory, "{} is not a directory", path);
@@ -120,11 +122,13 @@ Task<Result<PublicationReport>> publish_tree(Client& client, TreeWalk& walk, std
   if (!options.allows_shared_links) QFS_CO_RETURN_IF_ERROR(check.check_no_shared_links());
   if (!options.is_dry_run)
     QFS_CO_RETURN_IF_ERROR(walk.get_result(co_await publish_entry(client, walk, visited)));
+  QFS_CO_RETURN_IF_ERROR(co_await rollbacks.check_no_rollback());
   co_return check.get_report();
 }
 
 Task<Result<void>> unpublish_tree(Client& client, TreeWalk& walk, std::string path) {
   QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kPublishedTreeFeature));
+  const RollbackDetector rollbacks(client);
   QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
   QFS_CO_ASSIGN_OR_RETURN(
       const FileAttributes top,
@@ -143,7 +147,9 @@ Task<Result<void>> unpublish_tree(Client& client, TreeWalk& walk, std::string pa
       add_path_to_error(path, co_await rename_for_removal(client, entry, inode_id)));
   path.replace(path.rfind(entry.name), std::string::npos, name);
   const VisitedEntry visited{nullptr, entry.directory_id, {name, inode_id, S_IFDIR}, path};
-  co_return walk.get_result(co_await remove_tree(client, walk, visited, PublishedTrees::kRemove));
+  QFS_CO_RETURN_IF_ERROR(
+      walk.get_result(co_await remove_tree(client, walk, visited, PublishedTrees::kRemove)));
+  co_return co_await rollbacks.check_no_rollback();
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,11 @@
-"""A published tree after a recovery that has lost one of its directories."""
+"""Published trees across restores and recoveries."""
+
+import signal
+import subprocess
 
 from administration import check_snapshots_and_mirrors
+from library_support import quorumfs
+from local_cluster import BINARY, wait_until
 from test_recovery_inconsistencies import (  # noqa: F401
     cluster, create_directory_in_partition, create_directory_in_partition_1,
     lose_changes_of_partition_1,
@@ -20,3 +25,26 @@ def test_published_tree_with_a_lost_directory_can_be_unpublished(cluster):  # no
     cluster.run_command("fsck")
     assert cluster.run_command("ls", "/").stdout.split() == []
     check_snapshots_and_mirrors(cluster)
+
+
+def test_publication_across_a_restore_fails(start_cluster, tmp_path):
+    small_cluster = start_cluster(node_count=14, mount_count=0)
+    client = quorumfs.FileSystem(small_cluster.config_path)
+    client.makedirs("/tool" + "/d" * 40)
+    small_cluster.run_command("admin", "backup", tmp_path / "backup")
+    for index in range(small_cluster.node_count):
+        small_cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 100)
+    command = [BINARY, "publish", "--yes", "/tool", "--config", small_cluster.config_path]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as publication:
+        try:
+            wait_until(lambda: client.is_published("/tool/d"))
+            publication.send_signal(signal.SIGSTOP)
+            for index in range(small_cluster.node_count):
+                small_cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", 0)
+            small_cluster.run_command("admin", "restore", tmp_path / "backup", "--yes")
+        finally:
+            publication.send_signal(signal.SIGCONT)
+        error_text = publication.communicate()[1]
+    assert publication.returncode == 1, error_text
+    small_cluster.run_command("publish", "--yes", "/tool")
+    check_snapshots_and_mirrors(small_cluster)
