@@ -80,6 +80,7 @@ Result<FileAttributes> LocalEntry::get_attributes() const {
   QFS_ASSIGN_OR_RETURN(const struct stat status, get_status());
   FileAttributes attributes = convert_status(status);
   attributes.device_number = status.st_rdev;
+  attributes.allocated_bytes = status.st_blocks * S_BLKSIZE;
   std::error_code error;
   if (attributes.is_symlink())
     attributes.symlink_target = std::filesystem::read_symlink(get_process_path(), error);

@@ -373,10 +373,9 @@ Task<Result<void>> TargetUpdate::place_file(const Item& item) {
   if (!exists) co_return {};
   if (inode.is_changed && S_ISREG(inode.file_type) &&
       !pass_.stale_inode_ids.contains(item.inode_id)) {
-    if (const Result<void> updated = co_await update_file(item); !updated) {
+    if (const Result<void> updated = co_await update_file(item, /*is_repeated=*/false); !updated) {
       pass_.stale_inode_ids.insert(item.inode_id);
-      if (is_transient_error(updated.error()) || has_error(updated, ErrorCode::kCorruption))
-        unreadable_ids_.insert(item.inode_id);
+      update_results_[item.inode_id] = updated;
       co_return co_await pass_.check_no_outage(updated.error());
     }
   }
@@ -400,15 +399,38 @@ Task<Result<void>> TargetUpdate::remove_or_return_replaced_file(const Item& item
   QFS_CO_RETURN_IF_ERROR(staged_status);
   const Result<TargetStatus> status = co_await target_.get_status(item.path);
   if (!has_error(status, ErrorCode::kNotFound)) QFS_CO_RETURN_IF_ERROR(status);
-  if (status && !pass_.stale_inode_ids.contains(item.successor_id)) {
-    const DirectoryEntry entry{.inode_id = item.successor_id};
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                            co_await source_.get_attributes(item.path, entry));
-    // TargetComparison corrects only its metadata.
-    if (status->resembles_source(attributes)) co_return co_await target_.remove_tree(staged_path);
+  if (!status) {
+    pass_.stale_inode_ids.insert(item.successor_id);
+    co_return co_await target_.rename_entry(staged_path, item.path);
   }
+  const DirectoryEntry entry{.inode_id = item.successor_id};
+  QFS_CO_ASSIGN_OR_RETURN(const FileAttributes successor,
+                          co_await source_.get_attributes(item.path, entry));
+  if (!pass_.stale_inode_ids.contains(item.successor_id) && status->resembles_source(successor))
+    co_return co_await target_.remove_tree(staged_path);
   pass_.stale_inode_ids.insert(item.successor_id);
-  if (status && unreadable_ids_.contains(item.successor_id)) {
+  const Result<void> updated = update_results_[item.successor_id];
+  // With several links, `item.path` need not have the inode whose update has failed.
+  const bool has_one_link = diff_.inodes.at(item.successor_id).links[kNewSide].size() == 1;
+  if (is_space_error(updated) && has_one_link) {
+    // Only one of the two can stay. The deleted file does if it is larger than the successor's old
+    // version, and its space would not complete the update.
+    SnapshotSource old_source(pass_.client, {diff_.snapshots.volume_id, diff_.snapshots.old_id});
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes old_version,
+                            co_await old_source.get_attributes(item.path, entry));
+    const FileAttributes& replaced = staged_status->attributes;
+    if (replaced.size <= old_version.size ||
+        status->attributes.allocated_bytes + replaced.allocated_bytes >=
+            successor.allocated_bytes) {
+      QFS_CO_RETURN_IF_ERROR(co_await target_.remove_tree(staged_path));
+      const Result<void> repeated =
+          co_await update_file({item.successor_id, item.path}, /*is_repeated=*/true);
+      if (!repeated) co_return co_await pass_.check_no_outage(repeated.error());
+      pass_.stale_inode_ids.erase(item.successor_id);
+      co_return {};
+    }
+  } else if (!has_error(updated, ErrorCode::kNotSupported)) {
+    // The source may have lost the successor's data, in this run or before an earlier one.
     QFS_CO_RETURN_IF_ERROR(co_await target_.rename_entry(
         item.path, fmt::format("{}/{}{}-{}", kMirrorDirectoryName, kRetainedFilePrefix,
                                item.successor_id, item.inode_id)));
@@ -416,7 +438,7 @@ Task<Result<void>> TargetUpdate::remove_or_return_replaced_file(const Item& item
   co_return co_await target_.rename_entry(staged_path, item.path);
 }
 
-Task<Result<void>> TargetUpdate::update_file(const Item& item) {
+Task<Result<void>> TargetUpdate::update_file(const Item& item, bool is_repeated) {
   const DirectoryEntry entry{.inode_id = item.inode_id};
   SourceEntry source{.path = item.path};
   QFS_CO_ASSIGN_OR_RETURN(source.attributes, co_await source_.get_attributes(item.path, entry));
@@ -424,7 +446,7 @@ Task<Result<void>> TargetUpdate::update_file(const Item& item) {
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes old_attributes,
                           co_await old_source.get_attributes(item.path, entry));
   QFS_CO_ASSIGN_OR_RETURN(const TargetStatus status, co_await target_.get_status(item.path));
-  if (!status.resembles_source(old_attributes) &&
+  if (!is_repeated && !status.resembles_source(old_attributes) &&
       !(is_resumed_ && status.resembles_source(source.attributes)))
     co_return make_error(ErrorCode::kConflict, "{} is not the old version", item.path);
 

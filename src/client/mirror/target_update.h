@@ -66,9 +66,11 @@ class TargetUpdate {
   Task<Result<bool>> place_existing_inode(const Item& item);
   Task<Result<void>> place_directory(const Item& item);
   Task<Result<void>> place_file(const Item& item);
-  // Removes the staged file if its moved successor is complete, and else returns it to its path.
+  // Removes the staged file if its moved successor is complete or needs its space. Otherwise it
+  // returns that file to its path.
   Task<Result<void>> remove_or_return_replaced_file(const Item& item);
-  Task<Result<void>> update_file(const Item& item);
+  // `is_repeated` if this object has already applied a part of the update.
+  Task<Result<void>> update_file(const Item& item, bool is_repeated);
 
   MirrorPass& pass_;
   const SnapshotDiff& diff_;
@@ -77,8 +79,8 @@ class TargetUpdate {
   const bool is_resumed_;
   SnapshotSource source_;
   TreeCopy copy_;
-  // The files whose updates the source could not deliver.
-  std::set<InodeId> unreadable_ids_;
+  // Has the error of each failed update_file().
+  std::map<InodeId, Result<void>> update_results_;
   // The last lack of space of an item.
   Result<void> space_result_;
 };

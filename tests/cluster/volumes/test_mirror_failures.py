@@ -286,26 +286,45 @@ def test_moved_file_that_replaces_another_is_updated_in_place(shared_cluster, so
     check_mirror_run(shared_cluster, source.name, *any_target)
 
 
+@pytest.mark.parametrize("replaced_bytes", [300_000, 500_000])
+def test_moved_file_gets_the_space_of_the_file_that_it_replaces(
+        shared_cluster, source, tmp_path, replaced_bytes):
+    with mount_tmpfs(tmp_path / "disk", 1 << 20) as target:
+        arguments = ["--to-directory", target]
+        (source / "log").write_bytes(os.urandom(400_000))
+        (source / "log.1").write_bytes(os.urandom(replaced_bytes))
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+        write_at_offset(source / "log", 390_000, os.urandom(500_000))
+        (source / "log").rename(source / "log.1")
+        check_mirror_run(shared_cluster, source.name, target, *arguments)
+
+
 def test_target_keeps_both_files_while_the_source_cannot_read_the_moved_one(
         start_cluster, tmp_path):
     cluster = start_cluster_with_metadata_nodes(start_cluster, dead_timeout_ms=600_000)
     cluster.run_command("volume", "create", "show")
     client = quorumfs.FileSystem(cluster.config_path)
     source, arguments = Path("show"), ["--to-directory", tmp_path]
-    cluster.run_command("put", "-", "show/log", input="today")
-    cluster.run_command("put", "-", "show/log.1", input="yesterday")
+    names = ["error_log", "log"]
+    for name in names:
+        cluster.run_command("put", "-", f"show/{name}", input=name)
+        cluster.run_command("put", "-", f"show/{name}.1", input="yesterday")
     assert run_mirror(cluster, source, *arguments).returncode == 0
     # A read needs only its own shards, so the appended bytes span all 10 data shards.
-    with client.open("show/log", "ab") as file:
-        file.write(b"later" * 2000)
-    client.rename("show/log", "show/log.1")
+    for name in names:
+        with client.open(f"show/{name}", "ab") as file:
+            file.write(b"later" * 2000)
     cluster.kill_nodes(range(5))
-    assert run_mirror(cluster, source, *arguments).returncode == 1
-    assert (tmp_path / "log.1").read_text() == "yesterday"
-    assert [path.read_text() for path in tmp_path.glob(".quorumfs-mirror/retained-*")] == ["today"]
+    # The second file is moved after a run has failed to update it.
+    for name in names:
+        client.rename(f"show/{name}", f"show/{name}.1")
+        assert run_mirror(cluster, source, *arguments).returncode == 1
+    assert [(tmp_path / f"{name}.1").read_text() for name in names] == ["yesterday"] * 2
+    retained_paths = tmp_path.glob(".quorumfs-mirror/retained-*")
+    assert sorted(path.read_text() for path in retained_paths) == names
     cluster.start()
     wait_until(lambda: run_mirror(cluster, source, *arguments).returncode == 0)
-    assert (tmp_path / "log.1").read_text() == "today" + "later" * 2000
+    assert all((tmp_path / f"{name}.1").read_text() == name + "later" * 2000 for name in names)
     assert not list(tmp_path.glob(".quorumfs-mirror/retained-*"))
 
 
