@@ -16,7 +16,9 @@ bool may_be_asynchronous(const SystemCall& call, const TransferRequest& read) {
   // A submitter that does not wait can be in any later call. These read into the kernel's buffers.
   constexpr std::array kKernelReadingCalls{SYS_execve, SYS_execveat, SYS_sendfile, SYS_splice,
                                            SYS_copy_file_range};
-  return takes_asynchronous_path(read) && !call.is_synchronous_read() &&
+  // It can also wait in a read(2) that is too short for this request, such as that of an eventfd.
+  const bool is_shorter_read = call.number == SYS_read && call.arguments[2] < read.read_length;
+  return takes_asynchronous_path(read) && (!call.is_synchronous_read() || is_shorter_read) &&
          std::ranges::count(kKernelReadingCalls, call.number) == 0;
 }
 

@@ -1,9 +1,12 @@
 """A mount without `hard` keeps a mapping usable through an outage that exceeds its timeouts."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
+import socket
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -96,13 +99,26 @@ def test_write_from_a_dropped_page_is_refused_in_time(start_cluster):
     check_known_issue(is_in_time, "the write waited for the end of the outage")
 
 
-@pytest.mark.parametrize("options", ["rw", "async_dio"])
-def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster, options):
+def wait_in_sleep():
+    time.sleep(0.5)
+
+
+def wait_in_read():
+    reader, writer = socket.socketpair()
+    with reader, writer, contextlib.suppress(BlockingIOError):
+        reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 500_000))
+        os.read(reader.fileno(), 1)
+
+
+@pytest.mark.parametrize("options, wait_in_call", [
+    ("rw", wait_in_sleep), ("async_dio", wait_in_sleep), ("async_dio", wait_in_read),
+])
+def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster, options, wait_in_call):
     def read_into_mapping():
         requests = [((ctypes.c_char * 3).from_buffer(mapping), 0, 0)]
         with system_calls.start_aio(system_calls.IOCB_CMD_PREAD, source, requests) as results:
             # With async_dio, the mount finds the thread in this call, as in a wait for an eventfd.
-            time.sleep(0.5)
+            wait_in_call()
         return results
 
     # The longer lease lets the read pin the page before the expiry.
