@@ -95,3 +95,8 @@ Exempting every file with a writer was rejected. The expiry also defers their pa
 A read with `O_DIRECT` from another file system can still lose data in an expiry. The test is `test_asynchronous_read_into_a_mapping_outlasts_an_outage`.
 
 The prototype was not built again, because its waits between page writes and reads can deadlock. One option is not tried: without `FUSE_ASYNC_DIO` the thread is still in `io_submit`, so the mount could copy to the buffer of its control block. That would not cover the workers of io_uring.
+
+### A submitter that waits in `read`
+
+**Fixed** if that call asks for fewer bytes than the request, as for an eventfd. Such a request cannot be its own, so it counts as asynchronous. This has no cost.
+The case `async_dio-wait_in_read` of `test_asynchronous_read_into_a_mapping_outlasts_an_outage` failed 2 of 2 times without it.

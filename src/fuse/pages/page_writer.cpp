@@ -131,7 +131,7 @@ Task<Result<void>> PageWriter::write_part(Request& request, Range part) {
         client_.get_runtime(), [&] { return attempt_write(request, remaining_ranges); },
         [&](const Error& error) {
           return is_transient_error(error) && !request.has_unsettled_commit &&
-                 !has_expired(request.arrival_time);
+                 !has_expired(request);
         });
     if (!result && !has_error(result, ErrorCode::kWouldBlock)) co_return result;
     if (!result) ++mismatch_count;
@@ -141,15 +141,22 @@ Task<Result<void>> PageWriter::write_part(Request& request, Range part) {
 }
 
 Task<Result<void>> PageWriter::attempt_write(Request& request, RangeSet& remaining_ranges) {
-  const std::optional<Semaphore::Permit> permit =
-      co_await in_flight_bytes_.acquire(remaining_ranges.begin()->get_length());
-  if (first_failure_ && has_expired(request.arrival_time)) co_return Failure(first_failure_->first);
+  const PartitionId partition_id = request.get_partition_id();
+  const uint64_t length = remaining_ranges.begin()->get_length();
+  const std::optional<Semaphore::Permit> partition_permit =
+      co_await partition_bytes_.try_emplace(partition_id, kMaxStripeLength)
+          .first->second.acquire(length);
+  std::optional<Semaphore::Permit> permit = co_await in_flight_bytes_.acquire(length);
+  if (has_expired(request)) co_return Failure(first_failures_.at(partition_id).first);
   const TimePoint start_time = client_.get_runtime().get_time();
+  // An attempt that takes longer waits for its partition, and must not block the others.
+  Callback release_permit([&] { permit.reset(); });
+  client_.get_runtime().schedule_at(release_permit, start_time + 2 * client_.get_write_timeout());
   const Result<void> result = co_await compare_and_write(request, remaining_ranges);
   if (result) {
-    first_failure_.reset();
-  } else if (!first_failure_ && is_transient_error(result.error())) {
-    first_failure_.emplace(result.error(), start_time);
+    first_failures_.clear();
+  } else if (is_transient_error(result.error())) {
+    first_failures_.try_emplace(partition_id, result.error(), start_time);
   }
   co_return result;
 }
@@ -180,11 +187,8 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
     if (target.verify_locks) QFS_CO_RETURN_IF_ERROR(co_await target.verify_locks());
     const std::vector<FileExtent> expected_extents = slice_extents(extents, range);
     std::vector<FileExtent> written_extents;
-    const TimePoint failure_time =
-        first_failure_ ? first_failure_->second : client_.get_runtime().get_time();
     const WriteOptions options{.expected_extents = &expected_extents,
-                               .settlement_deadline = options_.get_retry_deadline(
-                                   std::max(request.arrival_time, failure_time)),
+                               .settlement_deadline = get_retry_deadline(request),
                                .written_extents = &written_extents};
     const auto get_slice = [&](std::string_view data) {
       return data.substr(range.begin - compared_range.begin, range.get_length());
@@ -202,10 +206,15 @@ Task<Result<void>> PageWriter::compare_and_write(Request& request, RangeSet& rem
   co_return Result<void>{};
 }
 
-bool PageWriter::has_expired(TimePoint arrival_time) const {
-  return first_failure_ &&
-         client_.get_runtime().get_time() >=
-             options_.get_retry_deadline(std::max(arrival_time, first_failure_->second));
+Deadline PageWriter::get_retry_deadline(const Request& request) const {
+  const auto failure = first_failures_.find(request.get_partition_id());
+  return options_.get_retry_deadline(failure == first_failures_.end()
+                                         ? client_.get_runtime().get_time()
+                                         : std::max(request.arrival_time, failure->second.second));
+}
+
+bool PageWriter::has_expired(const Request& request) const {
+  return client_.get_runtime().get_time() >= get_retry_deadline(request);
 }
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "client/client.h"
@@ -48,6 +49,8 @@ class PageWriter {
       return data.get_slice(range.begin - offset, range.get_length());
     }
 
+    PartitionId get_partition_id() const { return get_inode_partition(target.handle.inode_id); }
+
     Target target;
     uint64_t offset = 0;
     Buffer data;
@@ -79,14 +82,18 @@ class PageWriter {
   // Removes what it has written, and the conflicts that it has found, from `remaining_ranges`.
   Task<Result<void>> attempt_write(Request& request, RangeSet& remaining_ranges);
   Task<Result<void>> compare_and_write(Request& request, RangeSet& remaining_ranges);
-  bool has_expired(TimePoint arrival_time) const;
+  Deadline get_retry_deadline(const Request& request) const;
+  bool has_expired(const Request& request) const;
 
   Client& client_;
   const MountOptions& options_;
   Semaphore in_flight_bytes_;
+  // The same limit, which keeps an unavailable partition's writes out of the queue of the others.
+  std::map<PartitionId, Semaphore> partition_bytes_;
   PageCopyCache page_copies_;
-  // The first transient failure since the last success, and the start of its attempt.
-  std::optional<std::pair<Error, TimePoint>> first_failure_;
+  // Each partition's first transient failure since the last success in any partition, and the start
+  // of its attempt.
+  std::map<PartitionId, std::pair<Error, TimePoint>> first_failures_;
 };
 
 }  // namespace quorumfs

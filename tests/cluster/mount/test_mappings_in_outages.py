@@ -19,6 +19,7 @@ from local_cluster import wait_until
 from mount_support import add_mount, join_processes, open_descriptor, start_process
 from test_blocked_writes import MAX_WRITE_SECONDS
 from test_cut_off_mounts import SETTINGS, read_kernel_size
+from test_lost_locks import start_cluster_with_two_partitions
 from test_mapping_limits import wait_for_request
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
@@ -141,4 +142,24 @@ def test_asynchronous_read_into_a_mapping_outlasts_an_outage(start_cluster, opti
             cluster.resume_nodes(range(NODE_COUNT))
         assert read.result(60) == [3]
         mapping.flush()
+    assert path.read_bytes() == b"new"
+
+
+def test_page_write_succeeds_beside_those_of_an_unavailable_partition(start_cluster):
+    cluster, directory, victims = start_cluster_with_two_partitions(start_cluster)
+    (blocked_path := directory / "file").write_bytes(bytes(16 << 20))
+    (path := cluster.mounts[0] / "file").write_bytes(b"old")
+    with map_file(blocked_path) as (blocked_descriptor, blocked_mapping), \
+            map_file(path) as (_, mapping), ThreadPoolExecutor(1) as executor:
+        blocked_mapping[:] = b"x" * len(blocked_mapping)
+        cluster.pause_nodes(victims)
+        try:
+            blocked_call = executor.submit(os.fsync, blocked_descriptor)
+            time.sleep(1)
+            mapping[:] = b"new"
+            mapping.flush()
+            assert not blocked_call.done()
+        finally:
+            cluster.resume_nodes(victims)
+        blocked_call.result(60)
     assert path.read_bytes() == b"new"

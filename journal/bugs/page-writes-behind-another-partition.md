@@ -1,0 +1,17 @@
+# One partition's outage discarded the stores to files of the others
+
+**Found by** a model testing the fix of [repeated page writes](repeated-page-write.md). 0.6.0 has it too.
+
+**Symptom.** One partition lost its majority during an `msync` of 16 MiB. An `msync` of one page in a healthy partition failed after 10 to 12 s, and its store was dropped. With `hard`, it waited for the whole outage.
+
+**Cause.** `PageWriter` limited the bytes in flight, and recorded the first failure, for the whole mount. The attempts at the unavailable partition held the whole limit.
+A queued write then got their error without an attempt of its own.
+
+**Fix.** Each partition has its own first failure, and its own limit in front of the mount's. An attempt leaves the mount's limit after twice the write timeout.
+In the finder's script, the slowest `msync` in the healthy partition then took 4.0 s, and none of 163 failed.
+
+Only a limit per partition was rejected by reading: the writes to many partitions would overload a slow link, and all miss their deadline.
+
+**Cost.** Each unavailable partition can still delay the other page writes by 4 s per attempt.
+
+**Test.** `test_page_write_succeeds_beside_those_of_an_unavailable_partition` failed without the fix.
