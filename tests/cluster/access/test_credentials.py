@@ -182,7 +182,6 @@ def test_takeover_replaces_the_key_of_a_mount_with_open_files(shared_cluster):
         assert (root / "file").read_text() == f"{volume} old new"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def replace_key(cluster, root, volume):
     cluster.run_command(
         "mount", "--takeover", root, "--pid-file", root.with_suffix(".pid"),
@@ -190,6 +189,7 @@ def replace_key(cluster, root, volume):
         "--config", create_credential(cluster, "--volume", volume))
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
     volume = create_volume(shared_cluster)
     (shared_cluster.mounts[0] / volume[1:] / "closed").touch()
@@ -204,6 +204,7 @@ def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
         assert os.read(descriptor, 100) == volume.encode()
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("has_store", [False, True])
 def test_revocation_fails_the_accesses_to_a_mapping(shared_cluster, has_store):
     def use_mapping():
