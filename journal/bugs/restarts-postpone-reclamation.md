@@ -10,4 +10,6 @@ Low space and `gc run` still start one.
 **Not fixed.** No fix was built. A replicated age, like the retention clock, needs a feature version.
 Counting a loaded epoch as expired is simpler, but would make all clients open new segments just after a failover.
 
+**Cost.** None, because nothing was changed.
+
 **Test.** `RepeatedRestartsDoNotPostponeTheNextEpoch` is expected to fail.

@@ -11,4 +11,6 @@ A transfer of the inodes before the pause, and of only their changes during it, 
 
 A wrong guess in the manual: that calls wait up to 20 s for a slow request. `Drain` resumes the service after at most 0.8 s, and tries again later.
 
+**Cost.** None, because nothing was changed.
+
 **Test.** `test_write_meets_the_deadline_while_a_successor_loads_the_state` is expected to fail.
