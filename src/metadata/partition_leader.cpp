@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "common/log.h"
+#include "io/runtime/admission_queue.h"
 #include "io/runtime/task_scope.h"
 #include "metadata/format_version.h"
 #include "metadata/lease_migration/lease_migrator.h"
@@ -29,6 +30,14 @@ std::set<uint64_t> list_lock_holder_ids(const proto::SilentHolders& holders) {
   for (const proto::SilentHolder& holder : holders.lock_holders())
     holder_ids.insert(holder.holder_id());
   return holder_ids;
+}
+
+Task<void> wait_for_interval_without_backlog(Runtime& runtime) {
+  while (true) {
+    const TimePoint start_time = runtime.get_time();
+    co_await runtime.sleep_for(kExpiryInterval);
+    if (runtime.get_request_queue().get_last_long_backlog_time() < start_time) co_return;
+  }
 }
 
 }  // namespace
@@ -177,7 +186,8 @@ Task<void> PartitionLeader::record_silent_holders() {
 }
 
 // The retention is counted in this leader's intervals, so that a pause or a failover, during which
-// no claim can arrive, does not shorten it.
+// no claim can arrive, does not shorten it. An interval with a backlog of requests does not count
+// either, because a claim may be queued or refused in it.
 Task<void> PartitionLeader::delete_unclaimed_files() {
   std::deque<uint64_t> end_ordinals(kUnclaimedFileRetention / kExpiryInterval, 0);
   for (;; end_ordinals.pop_front()) {
@@ -192,7 +202,7 @@ Task<void> PartitionLeader::delete_unclaimed_files() {
                                                                          inode_ids.end());
       co_await propose_cleanup(std::move(command), Priority::kBackground);
     }
-    co_await runtime_.sleep_for(kExpiryInterval);
+    co_await wait_for_interval_without_backlog(runtime_);
   }
 }
 

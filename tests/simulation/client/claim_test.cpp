@@ -3,6 +3,7 @@
 #include "maintenance/operations/reclamation_run.h"
 #include "protocol/claim_timing.h"
 #include "protocol/metadata_methods.h"
+#include "support/queue_load.h"
 
 namespace quorumfs {
 namespace {
@@ -75,6 +76,30 @@ TEST_F(ClientClaimTest, FirstClaimSurvivesAnOutageOfEveryMetadataNode) {
   for (int index = 0; index < kMetadataNodeCount; ++index) get_value(cluster.start_node(index));
   simulator.run_for(4 * kUnclaimedFileRetention);
   EXPECT_EQ(read_text(*first), "contents");
+}
+
+TEST_F(ClientClaimTest, FirstClaimSurvivesALongWaitInTheRequestQueue) {
+  // The flows stand for the updates of other clients. One turn of each takes 20 s in all.
+  constexpr int kFlowCount = 10'000;
+  const FileHandle unclaimed_file = create_file("unclaimed");
+  remove_file();
+  get_value(run(*second, second->remove_file(kRootInodeId, "unclaimed")));
+  SimulatedHost& host =
+      cluster.get_host(cluster.get_leader_indexes()[get_inode_partition(file.inode_id)]);
+  std::deque<TaskScope> loads;
+  // Saturated followers do not take over.
+  for (int index = 0; index < kMetadataNodeCount; ++index) {
+    SimulatedHost& voter = cluster.get_host(index);
+    TaskScope& load = loads.emplace_back(voter);
+    for (uint64_t flow_id = 0; flow_id < (&voter == &host ? kFlowCount : 1); ++flow_id) {
+      load.spawn(occupy_queue(voter, voter.get_request_queue(), {kUpdateClaims.id, ~flow_id}, 2ms));
+    }
+  }
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  loads.clear();
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  EXPECT_EQ(read_text(*first), "contents");
+  EXPECT_TRUE(is_error(run(*first, first->read_file(unclaimed_file, 0, 1)), ErrorCode::kFileGone));
 }
 
 TEST_F(ClientClaimTest, ClaimOfAPausedClientSurvivesAChangeOfLeader) {
