@@ -62,4 +62,8 @@ On the real cluster, 10 of 11 rounds took one term. The other took three, while 
 Three of those 11 rounds still refused one or two of about 95 writes, twice seconds after the election. The three errors that were printed came from the write window.
 It shrinks above a commit latency of 117 ms, whether a queue or the disks cause that, and then holds a stored write until its deadline. This is the known issue `refusal-on-slow-disks`.
 
+**Attempt.** In the simulation, four writers had 26 refusals in 13 such rounds. A variant sent a waiting small write whatever the latency, while the client had at most six commits queued or in flight.
+That left 2 refusals, and the simulations of load passed with their default seed. It was not kept: it does not end the refusals, and it lets every light client exceed its window in a real overload, where a late commit is unknown instead of refused.
+A window cannot tell the two cases apart. No other seeds and no real overload were run with it.
+
 **Test.** `FewWritersAreNotRefusedWhenSyncsRiseTo200Milliseconds`.

@@ -167,3 +167,9 @@ All four runs had seed 4. The earlier difference was therefore probably that of 
 **Tests.** `BusyLeaderTest`, `OnlyALeaderWithClosedConnectionsIsReplacedBeforeTheLongTimeout`, `BacklogOfRequestsLowersTheFloorOnlyWhileClientsWrite`, `TimeoutsAheadOfTheTargetDelayNoLaterWrite`,
 `NodesThatAreAboutAsLateAsTheFirstTwoAreNotUnavailable`, `PiecesStayShortForFiveSecondsAfterABacklog`, `OnlyAMutationNearItsDeadlineIsRepeatedWithPriority`
 and `AbortsOfARunningCommitAddNoLogEntries`. `test_overload_run.py`, `FailoverTest`, `BottleneckTest` and `GoodputOf3000ClientsStaysAtTheCapacity` show what remains.
+
+## The refusal by a successor was not completed
+
+The prototype R was reviewed again for 0.7.0, and not rebuilt. It left unknown writes in 14 of 18 rounds, so it would not close the issue. And a gap in its fencing reports a write as failed that is then applied.
+The fence would have to hold at the append, not at the arrival: an attempt waits in the request queue, for an earlier attempt, for locks, for a proposal slot and for a transfer, and each of those waits can span terms.
+Nodes of 0.6.0 have no such fence during a rolling upgrade.
