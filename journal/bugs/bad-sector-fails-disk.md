@@ -10,7 +10,9 @@
 torn, or reported and rebuilt. An unreadable journal block is skipped if no batch can start in it. Beyond 16 such blocks or fragments, the disk still fails, which also bounds the time of the start.
 Cost: for that minute, a block counts as a shard although it may never have been complete. Omitting it at once would let lease recovery take a transient error for a loss.
 
-**Still open.** An unreadable sector under journal records, where the next batch would start, in the journal's superblocks or in the index fails the disk. Records name their fragments themselves, so the
+An unreadable copy of the journal's superblock is treated like a corrupt one: the start uses the other, and writes both. Cost: none, because no released space is overwritten before both copies agree.
+
+**Still open.** An unreadable sector under journal records, where the next batch would start or in the index fails the disk. Records name their fragments themselves, so the
 node cannot tell which answers would be incomplete, and the next checkpoint would discard what a transient error has hidden. It is one loss, and is rebuilt.
 
-**Tests.** `RestartReadErrorTest`. No device with real bad sectors was tried.
+**Tests.** `RestartReadErrorTest`, `NodeRestartsWithAnUnreadableJournalSuperblock`. No device with real bad sectors was tried.

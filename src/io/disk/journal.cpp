@@ -38,8 +38,9 @@ Result<std::unique_ptr<Journal>> Journal::open(Runtime& runtime, Disk& disk,
   const Buffer superblock = encode_journal_superblock(recovered->superblock);
   for (uint64_t offset = 0; offset < kJournalRingOffset; offset += kJournalBlockBytes) {
     Buffer stored = Buffer::allocate_aligned(kJournalBlockBytes);
-    QFS_RETURN_IF_ERROR(file->read(offset, {stored.get_mutable_data(), stored.size()}));
-    if (stored.get_view() == superblock.get_view()) continue;
+    const bool is_readable =
+        file->read(offset, {stored.get_mutable_data(), stored.size()}).has_value();
+    if (is_readable && stored.get_view() == superblock.get_view()) continue;
     QFS_RETURN_IF_ERROR(file->write(offset, superblock.get_view()));
     QFS_RETURN_IF_ERROR(file->sync());
   }

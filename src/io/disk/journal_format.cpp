@@ -78,10 +78,15 @@ bool is_superblock_valid(const JournalSuperblock& superblock) {
 
 // The copies are written in order, so the first valid one is the newest.
 Result<JournalSuperblock> read_superblock(File& file) {
-  QFS_ASSIGN_OR_RETURN(const Buffer blocks, read_blocks(file, 0, kJournalRingOffset));
   std::optional<uint32_t> unknown_version;
+  std::optional<Error> read_error;
   for (uint64_t offset = 0; offset < kJournalRingOffset; offset += kJournalBlockBytes) {
-    const auto superblock = load_value<JournalSuperblock>(blocks.get_view(), offset);
+    const Result<Buffer> block = read_blocks(file, offset, kJournalBlockBytes);
+    if (!block) {
+      read_error = block.error();
+      continue;
+    }
+    const auto superblock = load_value<JournalSuperblock>(block->get_view());
     if (superblock.magic != kJournalMagic) continue;
     if (superblock.version != kJournalVersion) {
       unknown_version = superblock.version;
@@ -94,6 +99,7 @@ Result<JournalSuperblock> read_superblock(File& file) {
                       "journal format version is {}, this release supports {}", *unknown_version,
                       kJournalVersion);
   }
+  if (read_error) return Failure(*read_error);
   return make_error(ErrorCode::kCorruption, "both journal superblocks are damaged");
 }
 

@@ -1,4 +1,5 @@
 // Damage that a process has seen counts as missing until it is repaired.
+#include "io/disk/journal_format.h"
 #include "protocol/segment_methods.h"
 #include "simulation/maintenance/maintenance_fixture.h"
 #include "storage/fragment_file.h"
@@ -33,6 +34,16 @@ class KnownDamageTest : public MaintenanceFixture {
 
   std::vector<int> shard_nodes_;
 };
+
+TEST_F(KnownDamageTest, NodeRestartsWithAnUnreadableJournalSuperblock) {
+  start_with_file();
+  crash_four_other_nodes();
+  crash_nodes({shard_nodes_[0]});
+  get_damaged_disk().fail_file_reads("storage/journal", 0, kJournalBlockBytes);
+  ASSERT_TRUE(is_ok(cluster_->start_node(shard_nodes_[0])));
+  simulator_.run_for(10s);
+  EXPECT_TRUE(are_files_intact());
+}
 
 TEST_F(KnownDamageTest, WaitCoversAWrongShardThatAnExitingReaderFound) {
   const FragmentKey key = start_with_file();

@@ -85,6 +85,19 @@ TEST_F(RestartReadErrorTest, BadSectorInTheUnusedPartOfTheJournalCostsNothing) {
   EXPECT_TRUE(is_ok(read(kJournaledWrites)));
 }
 
+TEST_F(RestartReadErrorTest, BadSectorUnderOneJournalSuperblockCostsNothing) {
+  write_batches_and_stop();
+  get_disk().fail_file_reads("storage/journal", 0, kJournalRingOffset);
+  EXPECT_TRUE(is_error(start_node(), ErrorCode::kIoError));
+  for (uint64_t offset = 0; offset < kJournalRingOffset; offset += kJournalBlockBytes) {
+    get_disk().fail_file_reads("storage/journal", offset, offset + 1);
+    ASSERT_TRUE(is_ok(start_node())) << "offset=" << offset;
+    EXPECT_TRUE(is_ok(read(kJournaledWrites)));
+    wait_for_checkpoint();
+    stop_node();
+  }
+}
+
 TEST_F(RestartReadErrorTest, TransientErrorUnderAJournalBatchLosesNothing) {
   write_batches_and_stop();
   for (uint64_t block_index = 0; block_index < 3; ++block_index) {
