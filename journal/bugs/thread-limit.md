@@ -14,7 +14,10 @@ Two fixes for the mount were rejected by reading:
 - An error in place of the exception. The refresher then treats the mount as unreachable, so `lseek` can return an old size, and an unlock can precede its page writes.
 - One reserved thread. These calls can wait for each other, so they would time out with the same result.
 
-**Open.** A node at the limit exits when its file system fills. By reading, the exception comes from the thread that RocksDB starts for its recovery.
-The node restarts with all acknowledged data. No fix was built.
+**A full file system.** A node at the limit then exited, because RocksDB does not catch the failure of the thread that resumes a store (`SstFileManagerImpl::StartErrorRecovery`).
+A listener now creates a thread first. If it cannot, it turns that recovery off, and the next write or flush calls `Resume()`.
+Calling `Resume()` always was rejected, because it would change the recovery of every full disk. Cost: one short thread per failed write of a store.
 
-**Tests.** `LoopThreadsTest`, `test_mount_survives_a_thread_limit` and `test_nodes_survive_a_thread_limit`. `test_nodes_survive_a_failed_checkpoint_at_a_thread_limit` is expected to fail.
+**Open.** A node still exits if it cannot create the threads of its start, or if another thread takes the last slot between that probe and RocksDB's own thread. It restarts with all acknowledged data.
+
+**Tests.** `LoopThreadsTest`, `test_mount_survives_a_thread_limit`, `test_nodes_survive_a_thread_limit` and `test_nodes_survive_a_failed_checkpoint_at_a_thread_limit`.

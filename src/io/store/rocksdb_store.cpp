@@ -15,6 +15,7 @@
 #include <chrono>
 #include <future>
 #include <shared_mutex>
+#include <thread>
 
 #include "common/mutex.h"
 #include "io/store/rocksdb_cached_reads.h"
@@ -104,6 +105,28 @@ class BlockCacheSizer final : public rocksdb::EventListener {
 
   // Guarded by SharedMemory::mutex.
   uint64_t table_bytes_ = 0;
+};
+
+// After a failed write, RocksDB starts a thread that resumes the store, and terminates the process
+// if it cannot create one. This listener of one store then leaves that to the store's callers.
+class RecoveryGuard final : public rocksdb::EventListener {
+ public:
+  void OnErrorRecoveryBegin(rocksdb::BackgroundErrorReason, rocksdb::Status,
+                            bool* is_automatic) override {
+    try {
+      std::thread([] {}).join();
+    } catch (const std::system_error&) {
+      *is_automatic = false;
+      needs_resume_ = true;
+    }
+  }
+
+  void resume_store(rocksdb::DB& database) {
+    if (needs_resume_.exchange(false) && !database.Resume().ok()) needs_resume_ = true;
+  }
+
+ private:
+  std::atomic<bool> needs_resume_ = false;
 };
 
 // Reads `snapshot`, or the current contents if it is null.
@@ -209,8 +232,10 @@ class RocksDbReader final : public KeyValueSnapshot {
 
 class RocksDbStore final : public KeyValueStore {
  public:
-  explicit RocksDbStore(rocksdb::DB* database)
-      : database_(database), reader_(create_reader(nullptr)) {}
+  RocksDbStore(rocksdb::DB* database, std::shared_ptr<RecoveryGuard> recovery_guard)
+      : database_(database),
+        recovery_guard_(std::move(recovery_guard)),
+        reader_(create_reader(nullptr)) {}
   ~RocksDbStore() override { database_->DisableManualCompaction(); }
 
   Result<std::optional<std::string>> get(std::string_view key) const override {
@@ -242,6 +267,7 @@ class RocksDbStore final : public KeyValueStore {
     options.disableWAL = true;
     options.memtable_insert_hint_per_batch = true;
     const std::shared_lock lock(write_mutex_);
+    recovery_guard_->resume_store(*database_);
     return convert_status(database_->Write(options, &batch), database_->GetName());
   }
 
@@ -256,6 +282,7 @@ class RocksDbStore final : public KeyValueStore {
     const MutexLock lock(flush_mutex_);
     if (last_successful_flush_number_ >= required_flush_number) return {};
     const uint64_t flush_number = ++started_flush_count_;
+    recovery_guard_->resume_store(*database_);
     QFS_RETURN_IF_ERROR(convert_status(database_->Flush({}), database_->GetName()));
     last_successful_flush_number_ = flush_number;
     return {};
@@ -319,6 +346,7 @@ class RocksDbStore final : public KeyValueStore {
   }
 
   std::unique_ptr<rocksdb::DB> database_;
+  std::shared_ptr<RecoveryGuard> recovery_guard_;
   std::unique_ptr<KeyValueReader> reader_;
   // Shared by the writes in progress.
   std::shared_mutex write_mutex_;
@@ -380,13 +408,15 @@ Result<std::unique_ptr<KeyValueStore>> open_rocksdb_store(const std::string& dir
                                                           rocksdb::Options options) {
   const auto cache_sizer = std::make_shared<BlockCacheSizer>();
   options.listeners.push_back(cache_sizer);
+  const auto recovery_guard = std::make_shared<RecoveryGuard>();
+  options.listeners.push_back(recovery_guard);
   install_file_system(options);
   redirect_info_log(options, directory);
   add_background_threads(options);
   rocksdb::DB* database = nullptr;
   QFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database), directory));
   cache_sizer->update_capacity(*database);
-  return std::make_unique<RocksDbStore>(database);
+  return std::make_unique<RocksDbStore>(database, recovery_guard);
 }
 
 void set_max_block_cache_bytes(uint64_t byte_count) {

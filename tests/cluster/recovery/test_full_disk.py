@@ -92,7 +92,6 @@ def test_nodes_restart_on_full_file_systems_without_their_reserves(cluster_on_sm
 
 
 @REQUIRES_UNLIMITED_STACK
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="thread-limit")
 def test_nodes_survive_a_failed_checkpoint_at_a_thread_limit(cluster_on_small_disks):
     cluster, disks = cluster_on_small_disks
     cluster.stop()
@@ -106,17 +105,18 @@ def test_nodes_survive_a_failed_checkpoint_at_a_thread_limit(cluster_on_small_di
             fill_file_system(disk)
         wait_until(lambda: count_logs_with(cluster, "storage/index: IO error") > 4
                    or not all(map(is_process_running, pids)))
+        # Each node repeats its checkpoint meanwhile.
+        time.sleep(3)
+        assert all(map(is_process_running, pids))
+        enlarge_file_systems(disks)
+        wait_until(lambda: cluster.run_command(
+            "put", "-", "/new", input="new", check=False).returncode == 0)
+        cluster.run_command("backfill", "wait", "--timeout", 120)
+        assert all(map(is_process_running, pids))
 
-    cluster.stop()
-    exited_indexes = [index for index in range(cluster.node_count)
-                      if os.strerror(errno.EAGAIN) in cluster.read_log(index)]
-    for index in exited_indexes:
-        # The fixture would report this expected crash.
-        (cluster.directory / f"log/node.{index}.log").unlink()
-    enlarge_file_systems(disks)
+    cluster.kill_nodes(range(cluster.node_count))
     cluster.start()
     assert read_file(cluster, "/file") == contents
-    check_known_issue(not exited_indexes, f"exited_indexes={exited_indexes}")
 
 
 def test_disks_survive_checkpoints_on_full_file_systems(cluster_on_small_disks):
