@@ -37,6 +37,13 @@ Task<Result<void>> add_node_fragments(AdminContext& cluster, Peer peer, Partitio
 
 }  // namespace
 
+bool may_lack_segments(const proto::BackupRetention& retention, uint64_t backup_id) {
+  return backup_id == 0 ||
+         std::ranges::any_of(retention.backups(), [&](const proto::RetainedBackup& backup) {
+           return backup.backup_id() == backup_id && backup.precedes_recovery();
+         });
+}
+
 Result<SegmentIdsByOwner> list_backup_segments(const std::string& path) {
   QFS_ASSIGN_OR_RETURN(BackupReader reader, BackupReader::open(path));
   SegmentIdsByOwner segment_ids;

@@ -1,5 +1,4 @@
-// The retention record of the backups of format version 1 can outlive the data of some of them, so
-// a restore looks for that data itself.
+// The retention record of a backup can outlive its data, so a restore looks for that data itself.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,6 +8,10 @@
 namespace quorumfs {
 
 using SegmentIdsByOwner = std::map<PartitionId, absl::btree_set<SegmentId>>;
+
+// True for the backups of format version 1, which share one record, and for those that precede a
+// recovery: a partition that has lost committed changes sweeps their fragments until then.
+bool may_lack_segments(const proto::BackupRetention& retention, uint64_t backup_id);
 
 // Returns the segments that the files of the backup at `path` refer to.
 // Errors: those of BackupReader.

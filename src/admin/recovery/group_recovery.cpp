@@ -228,13 +228,15 @@ Task<Result<void>> resume_partition_recovery(AdminContext& cluster, PartitionId 
   co_return co_await start_new_lineage(cluster, survey, /*discards_unresponsive_members=*/false);
 }
 
-Task<Result<void>> check_controller_members_stopped(AdminContext& cluster) {
+Task<Result<void>> check_controller_members_stopped(AdminContext& cluster, bool has_lost_changes) {
   const RecoverySurvey survey = co_await survey_partition(cluster, kControllerGroupId);
-  QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(survey.group, survey.replicas));
+  if (!has_lost_changes)
+    QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(survey.group, survey.replicas));
   co_return check_no_unresponsive_members(cluster.view, survey);
 }
 
-Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address) {
+Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address,
+                                      bool has_lost_changes) {
   const uint64_t old_lineage = cluster.view.find_group(kControllerGroupId)->lineage();
   NodeObservations observations = co_await survey_nodes(cluster);
   // The members are the first to have a new map.
@@ -243,9 +245,11 @@ Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_nod
     if (!observations[node_id].status) silent_ids.push_back(node_id);
   }
   co_await resurvey_nodes(cluster, std::move(silent_ids), observations);
-  QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(
-      *cluster.view.find_group(kControllerGroupId),
-      list_reachable_replicas(cluster.view, kControllerGroupId, observations)));
+  if (!has_lost_changes) {
+    QFS_CO_RETURN_IF_ERROR(check_majority_is_lost(
+        *cluster.view.find_group(kControllerGroupId),
+        list_reachable_replicas(cluster.view, kControllerGroupId, observations)));
+  }
   if (cluster.view.find_group(kControllerGroupId)->lineage() != old_lineage) {
     co_return make_error(ErrorCode::kConflict,
                          "another command has started to recover the controller; repeat this one "

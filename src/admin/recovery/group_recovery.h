@@ -22,11 +22,14 @@ Task<Result<void>> recover_partition(AdminContext& cluster, PartitionId partitio
 
 // Call it before recover_controller().
 // Errors: kNotPermitted if a member may be running but does not answer.
-Task<Result<void>> check_controller_members_stopped(AdminContext& cluster);
+Task<Result<void>> check_controller_members_stopped(AdminContext& cluster, bool has_lost_changes);
 
 // Rebuilds the controller from the newest map that any reachable node has stored. If no node of
 // that map has a working metadata role, `new_node_address` must name one that waits to join.
-Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address);
+// With `has_lost_changes`, it replaces a controller that has a leader. The nodes would otherwise
+// ignore that controller's maps until their versions exceed those of the lost changes.
+Task<Result<void>> recover_controller(AdminContext& cluster, std::string new_node_address,
+                                      bool has_lost_changes = false);
 
 // Continues a recovery that has announced its lineage but has certainly not started it, and
 // otherwise does nothing. Errors: those of recover_partition().

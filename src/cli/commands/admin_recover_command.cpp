@@ -20,8 +20,8 @@ class AdminRecoverCommand final : public ClusterCommand {
                  "For a partition: allow removals without correcting names and link counts. "
                  "Removing one name can then delete a file that has another");
     app.add_flag("--lost-changes", has_lost_changes_,
-                 "For a partition that has a leader but has lost committed changes: retire their "
-                 "ids, and correct the names and link counts")
+                 "For a group that has a leader but has lost committed changes: retire their ids "
+                 "and versions, and correct the names and link counts")
         ->needs("--yes");
     app.add_option("--new-node", new_node_address_,
                    "For the controller: host:port of a metadata node that has not joined yet");
@@ -38,10 +38,6 @@ class AdminRecoverCommand final : public ClusterCommand {
                            R"(expected "controller" or a partition below {}, actual "{}")",
                            partition_count, group_text_);
     }
-    if (has_lost_changes_ && group_id == kControllerGroupId) {
-      co_return make_error(ErrorCode::kInvalidArgument,
-                           "--lost-changes applies only to a partition");
-    }
     if (!is_confirmed_) {
       QFS_CO_ASSIGN_OR_RETURN(const std::string effect,
                               co_await describe_partition_recovery(cluster, group_id));
@@ -52,8 +48,10 @@ class AdminRecoverCommand final : public ClusterCommand {
     }
     if (group_id == kControllerGroupId) {
       if (!discards_unresponsive_members_)
-        QFS_CO_RETURN_IF_ERROR(co_await check_controller_members_stopped(cluster));
-      QFS_CO_RETURN_IF_ERROR(co_await recover_controller(cluster, new_node_address_));
+        QFS_CO_RETURN_IF_ERROR(
+            co_await check_controller_members_stopped(cluster, has_lost_changes_));
+      QFS_CO_RETURN_IF_ERROR(
+          co_await recover_controller(cluster, new_node_address_, has_lost_changes_));
       if (cluster.view.check_feature(kCredentialsFeature)) {
         fmt::print("These credentials are valid. Repeat any revocation that was lost:\n");
         print_credentials(*cluster.view.get_map(), /*is_json=*/false);

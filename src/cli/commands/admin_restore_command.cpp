@@ -33,7 +33,8 @@ class AdminRestoreCommand final : public ClusterCommand {
     QFS_CO_RETURN_IF_ERROR(
         check_backup_usable(cluster.loop, cluster.view, header, allows_expired_));
     SegmentIdsByOwner required_segments;
-    if (header.backup_id() == 0 && !allows_expired_) {
+    if (!allows_expired_ &&
+        may_lack_segments(cluster.view.get_map()->backup_retention(), header.backup_id())) {
       QFS_CO_ASSIGN_OR_RETURN(required_segments, list_backup_segments(path_));
       QFS_CO_RETURN_IF_ERROR(co_await check_backup_segments_exist(cluster, required_segments));
     }
