@@ -35,7 +35,7 @@ Found by a model testing stored data, as the lasting effect of [rewrites without
 | A mount reads extents of any age to merge a mapped page. Discarded blocks gave `unavailable`, so `msync` hung on a hard mount | For that reader, a range that five nodes lack counts as reclaimed |
 | A restore returned the old seal, and each later backup reported its ranges as lost | A check removes sealed ranges that no file, backup or node has |
 
-**Remaining.** A sealed segment with an unfinished relocation is skipped, because its seal would retire the old location. A node that is dead during a discard keeps that garbage until its fragment moves or the segment is deleted.
+**Remaining.** A sealed segment with an unfinished relocation is skipped, because its seal would retire the old location. A node that is dead during a discard keeps that garbage until it returns. With 14 real nodes, it had freed it 30 s later.
 A backup during an unfinished discard was [fixed later](backup-during-discard.md), and the seal now shrinks first again.
 
 **Cost.** 12 s per round, only on a cluster that cannot compact. A fragment gets one range per run of live blocks. The file system must support `FALLOC_FL_PUNCH_HOLE`.

@@ -18,6 +18,9 @@ The tester's script went from 9,009,008 to 1,001,008 bytes per node in one `gc r
 | A node of 0.6.0 ignores the flag | It counts as one that refuses. The log and the map are unchanged, so no finalization is needed |
 | Nodes that the source does not include only gain data | Placement prefers nodes with a reserve, after the spread over racks |
 
+**Runs.** A cluster of 0.6.0 with packed garbage was upgraded node by node, and was writable 17 s after the last restart, without a command.
+Full ext4 disks recovered beside kills and pauses, and so did 15 nodes with a dead one. Each cluster then survived four losses.
+
 **Regression.** The first probe succeeded with one byte left in a quarter of the headroom, and a write could use another quarter. With the simulation's small journal, that was less than a shard.
 Each pass then left a refused stripe on the other nodes, 14 MB in all, which `CompactionAvoidsNodesWhoseReserveIsExhausted` found.
 
@@ -26,5 +29,6 @@ Adding the headroom to the ordinary reserve: backfill and whole segments would t
 
 **Cost.** On a cluster that cannot compact otherwise, a disk briefly exceeds `storage.capacity_bytes` by up to half of `storage.journal_bytes`, or has half of its headroom left.
 While the reserve is exhausted, a round of 12 s copies 10 MiB per partition. A node in service whose headroom another program has taken still prevents the copy.
+By reading, a file system without holes keeps such copies in its headroom until their source segment is empty.
 
 **Tests.** `PackedGarbageTest`, `test_deleted_data_is_freed_without_space_for_compaction[packed]`.

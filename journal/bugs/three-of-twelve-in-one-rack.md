@@ -8,5 +8,6 @@
 So did the write of `WriteWaitsForAThirteenthShardButNotBeyondItsDeadline`, with only two slow disks. That breaks the promise that twelve nodes suffice, so the change was removed.
 
 **Not built.** A thirteenth shard on a node of another rack would keep both promises. Layouts, the index of a node's fragments and placement all assume one shard per node.
+A leader of 0.6.0 also refuses such a segment, and backfill would have to move the extra shard before the stripe survives four losses.
 
 **Test.** `WriteToTwelveNodesWithThreeInOneRackSurvivesThatRack` is expected to fail.

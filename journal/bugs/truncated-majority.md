@@ -25,6 +25,12 @@ With a network delay of 1.2 s on the drained node, it failed after 1.3 s, becaus
 A drain is the remedy for a slow node, so it cannot be refused then. Skipping such a member would leave its replica unprotected, and balancing onto new nodes moves replicas without any command.
 A comparison in each move would pause the group and scan nine replicas. The change was removed.
 
+## Rejected by reading: no move before a comparison
+
+The controller would move a group's replicas only once `verify-replicas` has passed for it. No stored field tells whether a group existed under 0.5.0, so every upgraded cluster would be affected.
+Its drains would fail with one slow member, as measured above. The replacement of a dead node could not wait at all, and that copies the leader too.
+The mark would need feature version 3, while moves already run during the upgrade. A move cannot choose the complete replica by itself either, as the next section shows.
+
 ## `--source` replaced the named replica
 
 A model testing the fix deleted files after the truncation. The truncated majority missed those deletions, so it had the most records, and the command ignored `--source` and erased every complete replica.
