@@ -39,6 +39,9 @@ The repair now returns every such inode to the volume of that directory, before 
 It costs two more scans of the namespace, in this case only.
 
 Moving the orphans to the root volume was rejected. Its older snapshots would see their rows, which have no stamps of that volume.
-That had seemed to rule out any move. But the enclosing volume had no snapshots at the conversion, and the recovery damages those that were taken since.
+That had seemed to rule out any move. But the enclosing volume had no snapshots at the conversion.
+
+The first version assumed that the recovery damages all later ones. A model testing it took a snapshot between the recovery and a postponed repair, and that snapshot then returned later bytes.
+The repair now marks the volume as `converting`, which prevents snapshots of the enclosing one, and leaves the inodes if that has any (`test_undone_conversion_changes_no_snapshot_of_the_enclosing_volume`).
 
 Below version 3, no logged command of the repair can change an inode's volume or create `lost+found.ID` in it, and a replica of 0.6.0 would apply a new one differently (`orphan-of-lost-volume`).

@@ -14,6 +14,7 @@ A hold only after the creation also races with a deletion that follows the refus
 
 **Fix.** The holder names the source's and the copy's inodes, as in that attempt, but the catalog exchanges the two holders in one step (`replaced_holder`, version 3).
 A hold that names no inode resumes only an empty directory or file, which is what a kill just after the creation leaves.
+A model testing it found that a symlink, and a file whose resumption was killed too, were refused. An equal symlink is accepted now, and a partial file is removed before its holder is unbound (`test_restore_of_one_file_or_symlink_is_resumed`).
 `--resume` with another source is refused too, and a run whose destination is absent creates it exclusively.
 
 **Cost.** Two more commits per restore. A restore that 0.6.0 left unfinished cannot be resumed: delete its copy, and `--resume` starts again.

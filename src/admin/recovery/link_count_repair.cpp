@@ -13,6 +13,7 @@
 #include "maintenance/partition_calls.h"
 #include "protocol/controller_methods.h"
 #include "protocol/repair_methods.h"
+#include "protocol/snapshot_methods.h"
 #include "replication/lineage.h"
 
 namespace quorumfs {
@@ -73,7 +74,7 @@ class NamespaceRepair {
     QFS_CO_RETURN_IF_ERROR(co_await abort_orphaned_branches(cluster_));
     QFS_CO_ASSIGN_OR_RETURN(CorrectionPlan plan, co_await scan_and_plan_corrections());
     for (int pass_index = 0; pass_index < kMaxReversalPassCount; ++pass_index) {
-      const std::map<VolumeId, VolumeId> enclosing_ids = find_undone_conversions();
+      QFS_CO_ASSIGN_OR_RETURN(const auto enclosing_ids, co_await prepare_reversals());
       if (enclosing_ids.empty()) break;
       QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
           statuses_.size(), kConcurrentScanCount,
@@ -93,7 +94,7 @@ class NamespaceRepair {
   }
 
   // Maps each volume that has inodes, but whose root is an ordinary directory again, to the volume
-  // of that directory. The latter had no snapshots at the conversion.
+  // of that directory.
   std::map<VolumeId, VolumeId> find_undone_conversions() const {
     std::map<VolumeId, VolumeId> enclosing_ids;
     if (!cluster_.view.check_feature(kCorrectionsFeature)) return enclosing_ids;
@@ -106,6 +107,36 @@ class NamespaceRepair {
         enclosing_ids[volume_id] = root->second.inode->volume_id;
     }
     return enclosing_ids;
+  }
+
+  // Returns those of find_undone_conversions() whose enclosing volume has no snapshots. The inodes
+  // have preserved no versions for those, and would show later changes there.
+  Task<Result<std::map<VolumeId, VolumeId>>> prepare_reversals() {
+    std::map<VolumeId, VolumeId> enclosing_ids;
+    for (const auto& [volume_id, enclosing_id] : find_undone_conversions()) {
+      // It prevents new snapshots of the enclosing volume, until correct_volumes() erases it.
+      proto::CorrectNamespaceRequest request;
+      *request.mutable_state() = state_;
+      request.set_inode_id(volume_id);
+      request.mutable_catalog_change()->set_volume_id(volume_id);
+      request.mutable_catalog_change()->set_parent_volume_id(enclosing_id);
+      request.mutable_catalog_change()->set_is_converting(true);
+      QFS_CO_RETURN_IF_ERROR(co_await send_correction(kRootInodeId, request));
+      proto::ListSnapshotsRequest listing;
+      listing.set_volume_id(enclosing_id);
+      QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
+                              co_await query_partition(cluster_.group_client, kCatalogPartitionId,
+                                                       kListSnapshots, listing));
+      if (list.snapshots().empty()) {
+        enclosing_ids[volume_id] = enclosing_id;
+      } else {
+        cluster_.report_progress(
+            "The conversion of {} to a volume is partly undone. Delete the snapshots of the "
+            "enclosing volume, and repeat this command.",
+            names_.get_path(volume_id));
+      }
+    }
+    co_return enclosing_ids;
   }
 
   // `names_` lacks most files, so this scans the partition again.

@@ -21,8 +21,14 @@ bool is_bound_holder(const std::string& holder) {
   return holder.find(kBindingSeparator) < holder.find(kKeyStart);
 }
 
-Task<Result<bool>> is_empty_inode(Client& client, const FileAttributes& inode) {
-  if (!inode.is_directory()) co_return inode.is_regular_file() && inode.size == 0;
+// Returns whether `inode` is as a copy of `source` is just after its creation.
+Task<Result<bool>> is_initial_copy(Client& client, const FileAttributes& inode,
+                                   const FileAttributes& source) {
+  if ((inode.mode & S_IFMT) != (source.mode & S_IFMT)) co_return false;
+  if (inode.is_regular_file()) co_return inode.size == 0;
+  if (!inode.is_directory())
+    co_return inode.symlink_target == source.symlink_target&& inode.device_number ==
+        source.device_number;
   for (DirectoryReader reader(inode.handle.inode_id); reader.has_more();) {
     QFS_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader.read_page(client));
     if (!entries.empty()) co_return false;
@@ -98,24 +104,17 @@ class SnapshotRestore {
     if (earlier_holders_.contains(bound_holder)) co_return bound_holder;
     // A run can have ended between the creation and the binding.
     const auto unbound_holder = std::ranges::find_if_not(earlier_holders_, is_bound_holder);
-    if (unbound_holder == earlier_holders_.end() ||
-        existing.is_directory() != source_.attributes.is_directory())
-      co_return "";
-    QFS_CO_ASSIGN_OR_RETURN(const bool is_empty, co_await is_empty_inode(client_, existing));
-    co_return is_empty ? *unbound_holder : "";
+    if (unbound_holder == earlier_holders_.end()) co_return "";
+    QFS_CO_ASSIGN_OR_RETURN(const bool is_initial,
+                            co_await is_initial_copy(client_, existing, source_.attributes));
+    co_return is_initial ? *unbound_holder : "";
   }
 
   // Errors: kAlreadyExists.
   Task<Result<void>> acquire_hold() {
     const std::string& path = request_.destination_path;
     const auto existing = co_await client_.look_up_entry(entry_.directory_id, entry_.name);
-    if (has_error(existing, ErrorCode::kNotFound)) {
-      holder_ = fmt::format("{:016x}-{}", client_.get_runtime().get_random(), key_);
-      if (request_.is_resumed && !earlier_holders_.empty()) {
-        co_return co_await replace_snapshot_holder(client_, snapshot_.volume_id, name_,
-                                                   *earlier_holders_.begin(), holder_);
-      }
-    } else {
+    if (!has_error(existing, ErrorCode::kNotFound)) {
       QFS_CO_RETURN_IF_ERROR(add_path_to_error(path, existing));
       QFS_CO_ASSIGN_OR_RETURN(holder_,
                               add_path_to_error(path, co_await find_resumable_holder(*existing)));
@@ -128,7 +127,21 @@ class SnapshotRestore {
         co_return make_error(ErrorCode::kAlreadyExists,
                              "{} exists; the resume option continues its unfinished restore", path);
       }
-      copy_id_ = existing->handle.inode_id;
+      if (existing->is_directory() ||
+          (existing->is_regular_file() && existing->size == source_.attributes.size &&
+           existing->mtime_ns == source_.attributes.mtime_ns)) {
+        copy_id_ = existing->handle.inode_id;
+        co_return co_await hold_snapshot(client_, snapshot_.volume_id, name_, holder_);
+      }
+      // The next copy is another inode, so the holder must be unbound at its creation.
+      QFS_CO_RETURN_IF_ERROR(
+          add_path_to_error(path, co_await client_.remove_file(entry_.directory_id, entry_.name,
+                                                               existing->handle.inode_id)));
+    }
+    holder_ = fmt::format("{:016x}-{}", client_.get_runtime().get_random(), key_);
+    if (request_.is_resumed && !earlier_holders_.empty()) {
+      co_return co_await replace_snapshot_holder(client_, snapshot_.volume_id, name_,
+                                                 *earlier_holders_.begin(), holder_);
     }
     co_return co_await hold_snapshot(client_, snapshot_.volume_id, name_, holder_);
   }

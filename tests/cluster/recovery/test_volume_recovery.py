@@ -4,6 +4,7 @@ import pytest
 
 from administration import check_snapshots_and_mirrors, read_file, write_file
 from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs
 from local_cluster import wait_until
 from test_recovery_inconsistencies import create_directory_in_partition, lose_changes_of_partition
 
@@ -152,6 +153,31 @@ def test_undone_conversion_returns_all_inodes_to_the_enclosing_volume(
     cluster.run_command("snapshot", "restore", enclosing_path, "monday", ".", "/copy")
     assert read_file(cluster, "/copy/tundra/earlier/frame") == contents
     assert cluster.run_command("ls", "/copy").stdout.startswith("lost+found.")
+
+
+def test_undone_conversion_changes_no_snapshot_of_the_enclosing_volume(start_cluster):
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    for path, partition_id in [("/shows", 1), ("/shows/tundra", 1), ("/shows/tundra/shot", 0)]:
+        create_directory_in_partition(cluster, path, partition_id)
+    path = "/shows/tundra/shot/frame"
+    cluster.run_command("put", "-", path, input="before")
+
+    def repair_namespace():
+        wait_until(lambda: cluster.run_command(
+            "admin", "recover", 1, "--yes", check=False).returncode == 0)
+
+    lose_changes_of_partition(
+        cluster, 1, lambda: cluster.run_command("volume", "create", "--existing", "/shows/tundra"),
+        options=["--skip-repair"])
+    cluster.run_command("snapshot", "create", "/", "monday")
+    with quorumfs.FileSystem(cluster.config_path).open(path, "r+b") as file:
+        file.write(b"later.")
+    repair_namespace()
+    result = cluster.run_command("get", f"/.snapshots/monday{path}", "-", check=False)
+    assert result.returncode == 1 or result.stdout == "before"
+    cluster.run_command("snapshot", "delete", "/", "monday")
+    repair_namespace()
+    check_snapshots_and_mirrors(cluster)
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")

@@ -78,6 +78,26 @@ def test_hold_without_an_inode_resumes_only_an_empty_destination(start_cluster):
     client.delete_snapshot("/show", "monday")
 
 
+def test_restore_of_one_file_or_symlink_is_resumed(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    client = quorumfs.FileSystem(cluster.config_path)
+    client.create_volume("/show")
+    cluster.run_command("put", "-", "/show/frame", input="monday")
+    client.symlink("frame", "/show/latest")
+    client.create_snapshot("/show", "monday")
+    # Killed runs leave these: one after the binding of its holder, and one before.
+    cluster.run_command("put", "-", "/frame", input="mon")
+    client.symlink("frame", "/latest")
+    source_id, copy_id, root_id = (client.stat(path).inode
+                                   for path in ["/show/frame", "/frame", "/"])
+    client.hold_snapshot("/show", "monday", f"{source_id}-to-{copy_id}-restore-{root_id}-frame")
+    client.hold_snapshot("/show", "monday", f"{1:016x}-restore-{root_id}-latest")
+    for name in ["frame", "latest"]:
+        cluster.run_command("snapshot", "restore", "/show", "monday", name, f"/{name}", "--resume")
+    assert cluster.run_command("get", "/latest", "-").stdout == "monday"
+    client.delete_snapshot("/show", "monday")
+
+
 def test_sixteen_restores_of_one_snapshot_succeed_together(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
     cluster.run_command("volume", "create", "/show")
