@@ -100,3 +100,10 @@ The prototype was not built again, because its waits between page writes and rea
 
 **Fixed** if that call asks for fewer bytes than the request, as for an eventfd. Such a request cannot be its own, so it counts as asynchronous. This has no cost.
 The case `async_dio-wait_in_read` of `test_asynchronous_read_into_a_mapping_outlasts_an_outage` failed 2 of 2 times without it.
+
+### Keeping the pages at an expiry
+
+The expiry's drop of the pages is what makes an outage worse than in 0.6.0, here and for [a write from a mapping](write-from-dropped-page.md).
+A prototype kept the pages and the size of every file that has pages, and only suspended its page reads and writes.
+`test_cut_off_mount_merges_its_stores_and_sends_no_old_page` and the case `read_mapped_file` of `test_cut_off_mount_does_not_end_reads_at_the_old_size` then failed.
+Those need only a mapped file that another client changes during the fault. The loss needs a read from another file system that is in progress at the expiry, and the hang loses nothing. So the drop stays.

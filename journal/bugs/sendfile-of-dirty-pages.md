@@ -15,3 +15,8 @@
 **What remains.** During a truncation on the same mount, `fuse_set_nowrite` holds the page write back until the reply, so there is nothing to answer. That truncation can wait for the writer's mount, or for any silent watcher.
 
 **Test.** `test_sendfile_of_a_dirty_page_returns_an_acknowledged_change` in `tests/cluster/mount/test_mapping_limits.py`.
+
+The expected failure `test_sendfile_during_a_truncation_returns_an_acknowledged_change` passed in 3 of 3 runs, because its truncation ended after 1.5 s, before the other write.
+Only the writer's mount now has the short timeout, and it fails in 3 of 3. Two passing tests of `test_file_watches.py` had the same setup, and now overlap their calls too.
+
+Not built: writing the new bytes into the dirty page with `FUSE_NOTIFY_STORE`. Any drop in progress holds that page's lock until the truncation ends, and the copy would overwrite the program's stores to those bytes without an error.

@@ -9,6 +9,8 @@
 **Failed attempt.** The page read of a write to the same mount failed from 1.2 s after the expiry, which gave `EFAULT` in time.
 A model testing it showed that `writev(header, mapping)` then tore in an outage of 2 s. `fuse_get_user_pages` sends the bytes before the failed page as a request of their own, and then faults again. The change was reverted.
 
+[Keeping the pages](read-into-mapping.md#keeping-the-pages-at-an-expiry) was built too, and gave wrong answers.
+
 Not tried: also refusing the next write request of that thread. The write would still wait whenever another process's fault holds the page.
 
 **Test.** `test_write_from_a_dropped_page_is_refused_in_time` is expected to fail.

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -21,7 +22,9 @@ from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from library_support import run_python_program
 from local_cluster import has_active_thread, wait_until
-from mount_support import join_processes, open_descriptor, pause_mount, run_as_user, start_process
+from mount_support import (
+    add_mount, join_processes, open_descriptor, pause_mount, run_as_user, start_process,
+)
 from mount_variants import repeat_in_background
 from test_mappings_beside_calls import delay_change
 from test_monitoring import list_metrics_addresses
@@ -37,8 +40,22 @@ LONG_TIMEOUT_SETTINGS = {
     "replication.election_timeout_ms": 3000, "replication.slow_leader_threshold_ms": 0,
     "replication.takeover_timeout_ms": 0,
 }
-# A paused watcher then delays each write for 1.5 s, and a truncation for 20 s.
-SHORT_WRITE_TIMEOUT_SETTINGS = LONG_TIMEOUT_SETTINGS | {"client.write_timeout_ms": 2000}
+
+
+@pytest.fixture
+def three_mounts(start_cluster):
+    """Yield a file's local, remote and watched path, and the process id of the last one's mount.
+
+    A pause of that mount delays a remote write for 1.5 s, and a local change for 20 s.
+    """
+    cluster = start_cluster(node_count=14, mount_count=2, settings=LONG_TIMEOUT_SETTINGS)
+    config, count = re.subn(r"(write_timeout_ms *= *)[\d_]+", r"\g<1>2000",
+                            cluster.config_path.read_text())
+    assert count == 1
+    (config_path := cluster.directory / "remote.toml").write_text(config)
+    with add_mount(cluster, "--config", config_path) as (remote_root, _):
+        roots = (cluster.mounts[0], remote_root, cluster.mounts[1])
+        yield *(root / "file" for root in roots), cluster.get_pid(1, "client")
 
 
 @pytest.fixture(scope="module")
@@ -351,13 +368,12 @@ def write_locked_records(descriptor, mapping):
 
 
 @pytest.mark.parametrize("change_file", [truncate_file, write_locked_records])
-def test_asynchronous_reads_see_an_append_during_a_local_change(start_cluster, change_file):
-    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
-    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+def test_asynchronous_reads_see_an_append_during_a_local_change(three_mounts, change_file):
+    local, remote, watched, watcher_pid = three_mounts
     local.write_bytes(b"." * 8)
     with map_file(local) as (descriptor, mapping), open(remote, "ab", 0) as log, open(watched), \
             open_descriptor(local, os.O_RDONLY | os.O_DIRECT) as reader, \
-            delay_change(cluster.get_pid(2, "client"), change_file, descriptor, mapping):
+            delay_change(watcher_pid, change_file, descriptor, mapping):
         for offset in (8, 8 + 2 * mmap.PAGESIZE):
             log.write(b"a" * 2 * mmap.PAGESIZE)
             assert count_readable_bytes(reader) == offset + 2 * mmap.PAGESIZE
@@ -367,12 +383,11 @@ def test_asynchronous_reads_see_an_append_during_a_local_change(start_cluster, c
     assert local.read_bytes()[8:] == b"a" * 4 * mmap.PAGESIZE
 
 
-def test_mapping_sees_an_overwrite_during_a_local_truncation(start_cluster):
-    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
-    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+def test_mapping_sees_an_overwrite_during_a_local_truncation(three_mounts):
+    local, remote, watched, watcher_pid = three_mounts
     local.write_bytes(b"." * mmap.PAGESIZE)
     with map_file(local) as (descriptor, mapping), open(remote, "r+b", 0) as file, open(watched), \
-            delay_change(cluster.get_pid(2, "client"), os.ftruncate, descriptor, mmap.PAGESIZE):
+            delay_change(watcher_pid, os.ftruncate, descriptor, mmap.PAGESIZE):
         # The update for this write lasts until the truncation returns.
         os.pwrite(file.fileno(), b"a", mmap.PAGESIZE)
         assert mapping[:1] == b"."

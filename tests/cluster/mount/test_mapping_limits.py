@@ -20,8 +20,8 @@ from mount_support import (
     FORK_CONTEXT, add_mount, join_processes, open_descriptor, pause_mount, start_process,
 )
 from mount_variants import repeat_with_scheduling_delays
-from test_file_watches import (
-    SHORT_WRITE_TIMEOUT_SETTINGS, read_with_sendfile, write_until_acknowledged,
+from test_file_watches import (  # noqa: F401
+    read_with_sendfile, three_mounts, write_until_acknowledged,
 )
 from test_kernel_cache_limits import get_errno
 from test_mappings_beside_calls import clear_range, delay_change
@@ -172,16 +172,15 @@ def test_sendfile_of_a_dirty_page_returns_an_acknowledged_change(start_cluster):
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a truncation holds page writes back")
-def test_sendfile_during_a_truncation_returns_an_acknowledged_change(start_cluster):
-    cluster = start_cluster(node_count=14, mount_count=3, settings=SHORT_WRITE_TIMEOUT_SETTINGS)
-    local, remote, watched = (mount / "file" for mount in cluster.mounts)
+def test_sendfile_during_a_truncation_returns_an_acknowledged_change(three_mounts):  # noqa: F811
+    local, remote, watched, watcher_pid = three_mounts
     local.write_bytes(b"old")
     sender, receiver = socket.socketpair()
     descriptor = os.open(local, os.O_RDWR)
     with sender, receiver, mmap.mmap(descriptor, 0) as mapping, open(watched), \
             open_descriptor(remote, os.O_WRONLY) as writer, ThreadPoolExecutor(1) as executor:
         mapping[:1] = b"O"
-        with delay_change(cluster.get_pid(2, "client"), os.ftruncate, descriptor, 3):
+        with delay_change(watcher_pid, os.ftruncate, descriptor, 3):
             os.pwrite(writer, b"D", 2)
             send = executor.submit(os.sendfile, sender.fileno(), descriptor, 2, 1)
             time.sleep(0.5)
