@@ -38,6 +38,9 @@ The notification exists from Linux 6.9, but is used only from 7.2. Before commit
 
 **Cost.** One update of that table per part. If a live writer sends no further part, the abort of a dead mount comes 2 s later.
 
+**A regression.** A model testing this fix found that a new mount in those 2 s failed with "is mounted already". Its check of the old mount got `ECONNABORTED`, which now counts as dead too.
+The test is `test_mount_that_dies_during_the_check_is_replaced`. A killed writer that is still a zombie causes that delay also on an idle mount.
+
 **What remains.** The watchdog can be killed too, or absent. A call of over 64 MiB has several commits, and a kill during a later one can leave it uncounted. Two writers whose thread ids are equal modulo 4,096 share one record.
 
 **Test.** `test_result_of_a_large_append_is_true_after_a_signal_to_the_mount` in `tests/cluster/mount/test_large_writes.py`. Its case without the watchdog is expected to fail.

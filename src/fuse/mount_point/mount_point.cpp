@@ -161,8 +161,9 @@ Result<void> detach_mount(const std::string& path) {
 
 bool is_dead_mount(const std::string& path) {
   // A live mount answers this without the cluster, and the kernel checks no permission for it.
+  // ECONNABORTED means that the connection has ended during the request.
   return is_mounted(path) && getxattr(path.c_str(), "system.quorumfs", nullptr, 0) < 0 &&
-         errno == ENOTCONN;
+         (errno == ENOTCONN || errno == ECONNABORTED);
 }
 
 Result<void> detach_dead_mounts(const std::string& path) {

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY, REPOSITORY_DIRECTORY, kill_process, wait_until
+from local_cluster import BINARY, REPOSITORY_DIRECTORY, has_active_thread, kill_process, wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
     start_process,
@@ -197,6 +197,27 @@ def test_dead_mount_is_replaced_with_its_options_despite_a_read_only_tmp(
             "mount", mount_point, "-o", options, "--pid-file", mount_point.with_suffix(".pid"))
         assert result.returncode == 0
         assert read_mount_entry() == expected_entry
+        assert (mount_point / shared_directories[0].name).is_dir()
+
+
+@requires_root
+def test_mount_that_dies_during_the_check_is_replaced(shared_cluster, shared_directories):
+    def is_waiting_for_mount(process_id):
+        directory = Path(f"/proc/{process_id}/task/{process_id}")
+        return re.search("request_wait_answer|fuse", (directory / "wchan").read_text()) or any(
+            map(is_waiting_for_mount, (directory / "children").read_text().split()))
+
+    with add_mount(shared_cluster) as (mount_point, pid):
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            wait_until(lambda: not has_active_thread(pid))
+            process = subprocess.Popen(
+                [BINARY, "mount", "--config", shared_cluster.config_path, mount_point,
+                 "--pid-file", mount_point.with_suffix(".pid")])
+            wait_until(lambda: is_waiting_for_mount(process.pid), description="the check")
+        finally:
+            kill_process(pid)
+        assert process.wait(60) == 0
         assert (mount_point / shared_directories[0].name).is_dir()
 
 
