@@ -43,3 +43,10 @@ Also by reading: the kernel cannot be made to ignore the size in a reply to `SET
 
 **Tests.** `test_sendfile_returns_no_zeros_for_an_append_to_a_dirty_page` failed without the first fix. The last two need about 15 s of appends for a few failures, and have only the measurements above.
 `test_sendfile_returns_no_zeros_beside_stores_to_the_last_page` is expected to fail.
+
+## After a short network fault
+
+**Not fixed, and no fix was built.** Found by a model testing the changes above. A mount that only reads was cut off for 0.35 to 0.6 s, about once per second, and another process called `stat`.
+229 of 27,515 and 20 of 29,576 calls of `sendfile` returned zeros, against 71 of 30,177 before those changes. `fstat` and `open` also cause them. Without such calls, or without the fault, there were none.
+
+The cause is unknown. The runs of zeros grew over several appends, so the page outlasted several sizes. The tests above do not provoke this case.
