@@ -17,3 +17,8 @@ Before a takeover, the old leader's long iterations took 12 to 50 ms, of which i
 The processor time of an iteration does not grow with the number of files. The number of takeovers grows with the duration of the run.
 
 **Cost.** None, because nothing changed. A takeover took about 5 to 25 ms.
+
+## A delay on half of the nodes
+
+A model testing histories saw leaders still change 20 s after half of 14 nodes got a network delay of 6 ms. In one run of 75 s with 6 partitions, there were 8 changes in the first 12 s, and none afterwards.
+No write failed, and the longest took 44 ms. The median follower is then slow too, so delayed nodes count as fast targets of a transfer. Each hands over again after 3 s, and is demoted for 30 s.
