@@ -46,7 +46,12 @@ Also by reading: the kernel cannot be made to ignore the size in a reply to `SET
 
 ## After a short network fault
 
-**Not fixed, and no fix was built.** Found by a model testing the changes above. A mount that only reads was cut off for 0.35 to 0.6 s, about once per second, and another process called `stat`.
+**Found by** a model testing the changes above. A mount that only reads was cut off for 0.35 to 0.6 s, about once per second, and another process called `stat`.
 229 of 27,515 and 20 of 29,576 calls of `sendfile` returned zeros, against 71 of 30,177 before those changes. `fstat` and `open` also cause them. Without such calls, or without the fault, there were none.
 
-The cause is unknown. The runs of zeros grew over several appends, so the page outlasted several sizes. The tests above do not provoke this case.
+**Cause,** by reading. A reply that changes the size makes the kernel zero the last page beyond it, after waiting for that page's lock. A suspended page read holds the lock while later sizes arrive, so the zeroing then hits valid bytes.
+
+**Fix.** The kernel is made to ignore a lookup's attributes during a page read. And the page read of `sendfile` fails with `EINTR` if a refresh with a smaller size waits for it, although the size has been raised since.
+The second rule alone did not help with `stat`: 47 of 30,535 calls had zeros, against 28 of 27,355. With both, none of 124,486 had, beside `stat`, `fstat` or `open`. The first rule was not measured alone.
+
+**Cost.** One notification per lookup during a page read, and with `attribute_timeout_ms` one more request.

@@ -196,6 +196,10 @@ Task<bool> AttributeRefresher::may_exceed_size(const MountNode& node, uint64_t s
     if (refresh && refresh->sent_size > size) co_return true;
     if ((co_await read_kernel_size(node.node_id)).value_or(0) > size) co_return true;
   }
+  // A refresh that waits for a page's lock then zeroes it beyond its own size, even after a raise.
+  const std::shared_ptr<Refresh> refresh = find_refresh(node);
+  if (refresh && refresh->sent_size.value_or(size) < std::min(size, attributes.get_min_size()))
+    co_return true;
   co_return attributes.get_expected_size() > size;
 }
 

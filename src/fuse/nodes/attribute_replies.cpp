@@ -136,7 +136,10 @@ fuse_entry_param make_entry_parameters(MountContext& context, NodeSelector::Sele
     selection.is_cacheable = false;
   }
   // Only a refresh may raise the size, because it first drops the zeros after the old one.
-  if (!node.mapping.accesses.find_zeroed_ranges(latest.size).empty())
+  // During a page read, the kernel would also zero that page beyond this size at a later time.
+  const PageAccessQueue& accesses = node.mapping.accesses;
+  if ((accesses.has_page_read() && !node.mapping.has_final_pages) ||
+      !accesses.find_zeroed_ranges(latest.size).empty())
     context.session.discard_earlier_attribute_replies(node.node_id);
   if (context.get_time() < node.stale_acl_expiry) selection.is_cacheable = false;
   // Another mount can end a frozen generation. `latest` can be from another hard link.
