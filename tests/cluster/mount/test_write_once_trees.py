@@ -286,7 +286,9 @@ def test_slow_restore_freezes_its_file_only_when_it_is_complete(start_cluster, r
         for index in range(cluster.node_count):
             cluster.run_command("fault", f"node.{index}", "--disk-delay-ms", delay_ms)
 
-    cluster = start_cluster(node_count=14)
+    # The request in progress must outlast the pause, which includes the command's wait of 8 s.
+    cluster = start_cluster(node_count=14, settings={
+        "client.operation_timeout_ms": 60_000, "client.write_timeout_ms": 60_000})
     source, copy = cluster.mounts[0] / "show/frame", cluster.mounts[0] / "copy"
     cluster.run_command("volume", "create", "/show")
     cluster.run_command("write-once", "on", "/show")

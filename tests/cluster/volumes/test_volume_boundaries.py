@@ -49,7 +49,8 @@ def test_unnamed_file_is_linked_after_the_conversion_of_its_directory(start_clus
 
 
 def test_volume_that_enters_a_tree_during_its_publication_outlasts_the_tree(start_cluster):
-    cluster = start_cluster(node_count=14)
+    # The request in progress must outlast the pause of the publication.
+    cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 60_000})
     root, client = cluster.mounts[0], quorumfs.FileSystem(cluster.config_path)
     deep_path = "d/" * 40
     (root / "tools" / deep_path).mkdir(parents=True)
