@@ -13,5 +13,7 @@ In the finder's script, the slowest `msync` in the healthy partition then took 4
 Only a limit per partition was rejected by reading: the writes to many partitions would overload a slow link, and all miss their deadline.
 
 **Cost.** Each unavailable partition can still delay the other page writes by 4 s per attempt.
+So in an outage of the whole cluster, a model testing the fix saw `msync` fail after 50 s with dirty pages in 12 partitions, and after 74 s with 20, instead of after 20 s.
+Failing the queued writes once two partitions have failed was rejected, because that drops the stores of a healthy third one again.
 
 **Test.** `test_page_write_succeeds_beside_those_of_an_unavailable_partition` failed without the fix.

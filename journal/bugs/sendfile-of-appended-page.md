@@ -55,3 +55,5 @@ Also by reading: the kernel cannot be made to ignore the size in a reply to `SET
 The second rule alone did not help with `stat`: 47 of 30,535 calls had zeros, against 28 of 27,355. With both, none of 124,486 had, beside `stat`, `fstat` or `open`. The first rule was not measured alone.
 
 **Cost.** One notification per lookup during a page read, and with `attribute_timeout_ms` one more request.
+
+**Test.** `test_cut_off_mount_sends_no_zeros_beside_lookups` failed 4 of 4 times without the fix, and passed 19 of 19 times with it.

@@ -10,6 +10,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -201,6 +202,41 @@ def read_file_with_an_appender(mount):
     check_known_issue(results == (4, b"ata"), "the reads ended at the old size")
 
 
+def send_logs_beside_lookups(mount):
+    def append_bytes(path):
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            while not finished.wait(0.02):
+                with contextlib.suppress(OSError):
+                    os.write(descriptor, b"x")
+
+    def send_log(path, calls_stat):
+        byte_values = set()
+        sender, receiver = socket.socketpair()
+        with sender, receiver, open_descriptor(path, os.O_RDONLY) as descriptor:
+            while not finished.wait(0.005):
+                if calls_stat:
+                    path.stat()
+                length = os.sendfile(sender.fileno(), descriptor, 0, 60000)
+                byte_values.update(receiver.recv(length, socket.MSG_WAITALL))
+        return byte_values
+
+    finished, sends = threading.Event(), []
+    with ThreadPoolExecutor(24) as executor:
+        try:
+            for name in "01234567":
+                mount.remote_path.with_name(name).write_bytes(b"x")
+                executor.submit(append_bytes, mount.remote_path.with_name(name))
+                sends += [executor.submit(send_log, mount.path.with_name(name), calls_stat)
+                          for calls_stat in (False, True)]
+            for _ in range(10):
+                time.sleep(0.7)
+                with mount.drop_packets():
+                    time.sleep(1.3)
+        finally:
+            finished.set()
+    assert set.union(*(send.result() for send in sends)) == set(b"x")
+
+
 def inflate_many_sizes(mount):
     mount.open_file(mount.path, os.O_RDONLY)
     with open_empty_files(mount.path.parent) as descriptors, mount.drop_packets():
@@ -208,6 +244,10 @@ def inflate_many_sizes(mount):
         is_inflated = all(map(read_kernel_size, descriptors[::100]))
         wait_until(lambda: all(map(read_kernel_size, descriptors)))
     check_known_issue(is_inflated, "the leader has stopped waiting before the last inflation")
+
+
+def test_cut_off_mount_sends_no_zeros_beside_lookups():
+    run_in_namespace(send_logs_beside_lookups)
 
 
 @requires_many_descriptors
