@@ -184,6 +184,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [The history checker excused failures by stalls that had not happened](bugs/checker-invents-stalls.md)
 - [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
 - [A circuit breaker stayed open, and hid deletions](bugs/circuit-breaker-stays-open.md)
+- [Readers lose deleted files in an overload](bugs/claim-waits-in-overload.md)
 - [A reader renewed its claims at a deposed leader](bugs/claims-renewed-at-deposed-leader.md)
 - [`ls` and `rm` differed from their namesakes](bugs/cli-namesake-differences.md)
 - [Commands exited with 0, or aborted, when their output failed](bugs/cli-output-errors.md)
@@ -219,6 +220,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Damage reports beyond 1,024 were dropped](bugs/dropped-damage-reports.md)
 - [A signal, an exit or another request's timeout dropped dirty pages](bugs/dropped-page-writes.md)
 - [A change of leader lost pending deletions of fragments](bugs/election-loses-deletions.md)
+- [Leaders change without a fault (explained, no change)](bugs/elections-in-a-cleanup.md)
 - [On slow disks, each election wastes several terms](bugs/elections-on-slow-disks.md)
 - [Restores took an empty path as the root](bugs/empty-path-meant-root.md)
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
@@ -381,6 +383,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A cluster without a reserve freed nothing of packed files](bugs/packed-garbage-without-reserve.md)
 - [Two mounts that appended to a buffered file and mapped it waited for each other](bugs/page-read-beside-buffered-write.md)
 - [Page writes landed after an open with O_TRUNC](bugs/page-writes-after-truncating-open.md)
+- [One partition's outage discarded the stores to files of the others](bugs/page-writes-behind-another-partition.md)
 - [The restart of a mount fenced the holders of its valid locks](bugs/parked-mount-fences-holders.md)
 - [Four differences from POSIX in the commands and libraries](bugs/path-differences.md)
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
@@ -447,6 +450,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Replicas diverged in the replay of write leases](bugs/replayed-write-leases-diverge.md)
 - [A replica was deleted by a map that had been replaced](bugs/replica-deleted-by-replaced-map.md)
 - [At a quota, a renderer emptied every frame and exited with 0](bugs/rerender-at-quota.md)
+- [A restart beside four lost voters leaves no leader (open, no fix is possible)](bugs/restart-with-lost-voters.md)
 - [Repeated restarts postpone reclamation (open)](bugs/restarts-postpone-reclamation.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
 - [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
@@ -485,6 +489,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [SIGTERM failed the lock calls on mapped files](bugs/sigterm-during-mapped-locks.md)
 - [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
 - [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
+- [A silent mount makes a late write unknown (open)](bugs/silent-mount-unknown-write.md)
 - [A slightly slow leader is never replaced](bugs/slightly-slow-leader.md)
 - [Backfill of a large file onto a slow disk exceeded 10 minutes](bugs/slow-disk-exceeds-backfill-deadline.md)
 - [A slow disk beside a hung one stays locked after the node's stop](bugs/slow-disk-stays-locked.md)

@@ -7,9 +7,15 @@
 **Cause.** A deleted file waits 8 s for its first claim. An update of claims has the lowest weight in the leader's request queue, where it can wait for 15 s, be refused, and wait again.
 The deletion is the leader's own task, and does not pass that queue.
 
-**Fix.** A second in which the leader's node has a backlog of requests does not count toward the 8 s. Two runs then lost none of 200 files.
-A higher weight would only move the limit, and take turns from commits. The rule has no time limit, because a claim can be refused for as long as the overload lasts.
+**Failed attempt.** A second in which the leader's node had a backlog of 50 ms did not count toward the 8 s. Two runs then lost none of 200 files.
+A model testing that showed that any closed-loop load has such a backlog. No file was deleted, and its small cluster was full after 70 s.
+A limit of 8 such seconds per counted one still filled that cluster, and lost files in a longer overload.
 
-**Cost.** While a leader has a backlog of 50 ms in every second, its deleted files keep their space. `gc run` waits at most 2 minutes for those of a partition, and then continues without them.
+**Fix.** After a second with a backlog, the deletion takes a turn in the claims' own queue, so it waits as long as they do. It tries again after 10 s, because claims may then be refused.
+A higher weight would only move the limit, and take turns from commits.
 
-**Test.** `FirstClaimSurvivesALongWaitInTheRequestQueue` fails without the fix.
+**Cost.** While claims wait for over 10 s, deleted files keep their space. `gc run` waits at most 2 minutes for those of a partition, and then continues without them.
+
+**Not changed.** `write-once -r on` waits a fixed 8 s for the claims of writers. By reading, such an overload can make it freeze a file whose writer then gets `EPERM`.
+
+**Tests.** `FirstClaimSurvivesALongWaitInTheRequestQueue` fails without the fix, and `SteadyBacklogDoesNotKeepAnUnclaimedFile` with the failed attempt.

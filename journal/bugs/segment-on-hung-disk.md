@@ -9,7 +9,7 @@
 **Fix.** A quorum that is overdue for 0.6 s replaces its segment even by the same nodes, within the rate limit for slowness. A node notices the stall within 0.5 s.
 A first version waited 1 s for both, so the writes of that second failed.
 
-**Cost.** The first write takes about 0.7 s. Three disks that stay that slow, without a spare node, cost each client a segment per 10 s.
+**Cost.** The first write takes about 0.7 s, and fails if the client has used up that rate limit. Three disks that stay that slow, without a spare node, cost each client a segment per 10 s.
 
 **Test.** `SegmentOnAHungDiskIsReplacedWithoutASpareNode`.
 
@@ -28,15 +28,14 @@ A node whose disks are all slow answers the shard first, so the rate limit still
 
 **Tests.** `SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted` had 8 failed writes of 10 without the fix. `NodeThatIsAlsoSlowForProbesCausesNoSegmentsBeyondTheRateLimit` checks the cost.
 
-## The first write was still refused
+## The first write is still refused (open)
 
-This was the known issue `first-write-to-hung-disk`. The probe started only when that write timed out.
+This is the known issue `first-write-to-hung-disk`. The probe starts only when that write times out.
 
-**Fix.** It starts when the quorum expires, but only for members that have answered nothing on that lane since the shard was sent. The timeout has the same condition.
-An overloaded disk still answers earlier shards, so it is not probed.
+**Failed attempt.** In dc097308, it started when the quorum expired, for members that had answered nothing on that lane since the shard was sent.
+On a real cluster, two pauses of 0.85 s used up the tokens before a disk was frozen. 4 of 8 clients then had one refusal each, and none with that change.
 
-On a real cluster, two pauses of 0.85 s used up the tokens before a disk was frozen. 4 of 8 clients then had one refusal each, and none has with the fix.
+A model testing it slowed 3 of 14 disks to 700 ms per sync. 47 of 85 writes were refused, against 10 of 96 before. By reading, the probe's own sync pushed the next shard beyond 1 s.
+That is worse than the old bug, so the change was reverted.
 
-**Cost.** One probe per silent node and client, 300 ms earlier than before.
-
-**Test.** `SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted` now permits no failure. It had one without the fix.
+**Test.** `SegmentOnAHungDiskIsReplacedAfterTheRateLimitIsExhausted` is expected to fail.

@@ -21,3 +21,4 @@ Calling `Resume()` always was rejected, because it would change the recovery of 
 **Open.** A node still exits if it cannot create the threads of its start, or if another thread takes the last slot between that probe and RocksDB's own thread. It restarts with all acknowledged data.
 
 **Tests.** `LoopThreadsTest`, `test_mount_survives_a_thread_limit`, `test_nodes_survive_a_thread_limit` and `test_nodes_survive_a_failed_checkpoint_at_a_thread_limit`.
+`test_node_that_cannot_create_its_threads_names_the_cause` is expected to fail. The race has no test.

@@ -18,6 +18,8 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kExpiryInterval = 1s;
+// Below the 15 s after which a queued update of claims is refused.
+constexpr Duration kMaxClaimQueueDuration = 10s;
 constexpr Duration kProposalTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
 // An idle client keeps its expired leases for this long, so that one request renews them all.
@@ -32,11 +34,14 @@ std::set<uint64_t> list_lock_holder_ids(const proto::SilentHolders& holders) {
   return holder_ids;
 }
 
-Task<void> wait_for_interval_without_backlog(Runtime& runtime) {
-  while (true) {
-    const TimePoint start_time = runtime.get_time();
-    co_await runtime.sleep_for(kExpiryInterval);
-    if (runtime.get_request_queue().get_last_long_backlog_time() < start_time) co_return;
+// Flows take turns, so the updates of claims that are queued at the start run before the return.
+Task<void> wait_for_queued_claims(Runtime& runtime, PartitionId partition_id) {
+  const AdmissionQueue::FlowKey flow{kUpdateClaims.id, ~uint64_t{partition_id},
+                                     kUpdateClaims.weight};
+  bool has_turn = false;
+  while (!has_turn) {
+    has_turn = co_await runtime.get_request_queue().wait_for_turn(
+        flow, runtime.get_time() + kMaxClaimQueueDuration);
   }
 }
 
@@ -186,8 +191,8 @@ Task<void> PartitionLeader::record_silent_holders() {
 }
 
 // The retention is counted in this leader's intervals, so that a pause or a failover, during which
-// no claim can arrive, does not shorten it. An interval with a backlog of requests does not count
-// either, because a claim may be queued or refused in it.
+// no claim can arrive, does not shorten it. An interval also lasts until the queued claims have
+// run.
 Task<void> PartitionLeader::delete_unclaimed_files() {
   std::deque<uint64_t> end_ordinals(kUnclaimedFileRetention / kExpiryInterval, 0);
   for (;; end_ordinals.pop_front()) {
@@ -202,7 +207,10 @@ Task<void> PartitionLeader::delete_unclaimed_files() {
                                                                          inode_ids.end());
       co_await propose_cleanup(std::move(command), Priority::kBackground);
     }
-    co_await wait_for_interval_without_backlog(runtime_);
+    const TimePoint start_time = runtime_.get_time();
+    co_await runtime_.sleep_for(kExpiryInterval);
+    if (runtime_.get_request_queue().get_last_long_backlog_time() >= start_time)
+      co_await wait_for_queued_claims(runtime_, partition_id_);
   }
 }
 

@@ -4,7 +4,12 @@ import contextlib
 import fcntl
 import os
 import resource
+import subprocess
 
+import pytest
+
+from known_issue import KnownIssue, check_known_issue
+from local_cluster import BINARY
 from mount_support import is_process_running, open_descriptor
 from process_limit_support import (REQUIRES_UNLIMITED_STACK, STACK_BYTES, prevent_new_threads,
                                    set_soft_limit)
@@ -24,6 +29,18 @@ def test_nodes_survive_a_thread_limit(start_cluster, tmp_path):
             cluster.run_command(*command)
         assert (cluster.mounts[0] / "file").read_bytes() == contents
         assert all(map(is_process_running, pids))
+
+
+@pytest.mark.xfail(raises=KnownIssue, reason="known issue thread-limit")
+def test_node_that_cannot_create_its_threads_names_the_cause(start_cluster):
+    cluster = start_cluster(node_count=14, mount_count=0)
+    cluster.kill_nodes([0])
+    result = subprocess.run(
+        ["prlimit", f"--stack={8 * STACK_BYTES}", f"--as={4 * STACK_BYTES}", BINARY, "node",
+         "--config", cluster.directory / "config/node.0.toml"],
+        capture_output=True, text=True, timeout=60)
+    assert result.returncode == 1
+    check_known_issue("thread" in result.stderr, result.stderr)
 
 
 def test_mount_survives_a_thread_limit(start_cluster):

@@ -188,22 +188,9 @@ Task<void> ShardSender::detect_slow_nodes(StripeTransfer& transfer) {
     if (runtime.get_time() >= quorum_expiry_time) {
       segment.has_expired_quorum = true;
       segment.has_hung_fragment |= waits_for_hung_fragment(transfer);
-      probe_silent_members(transfer, peer_latency);
     }
     health_.get_change_queue().notify_all();
     for (WaitQueue* writer_queue : transfer.writer_queues) writer_queue->notify_all();
-  }
-}
-
-// A member that answers earlier shards is only busy, and a probe could overtake its large shards.
-void ShardSender::probe_silent_members(const StripeTransfer& transfer, Duration peer_latency) {
-  const Lane lane = transfer.write_class.lane;
-  const ShardSet pending_shards = transfer.get_pending_shards();
-  for (int i = 0; i < kShardCount; ++i) {
-    NodeHealth& node = *transfer.segment->members[i];
-    if (pending_shards[i] &&
-        node.last_response_times[static_cast<int>(lane)] <= transfer.start_time)
-      health_.start_latency_probe(node, lane, peer_latency);
   }
 }
 

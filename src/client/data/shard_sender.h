@@ -96,8 +96,6 @@ class ShardSender {
   void start_sending(StripeTransfer& transfer, int first_shard_index,
                      std::span<const Buffer> shards, TaskScope& sends);
   Task<void> detect_slow_nodes(StripeTransfer& transfer);
-  // A response that precedes the shard's shows a hung fragment on a node with a working disk.
-  void probe_silent_members(const StripeTransfer& transfer, Duration peer_latency);
   Task<void> send_shard(StripeTransfer& transfer, int shard_index, Buffer shard);
   // Returns an error if nothing should be sent to `node` now.
   Result<void> check_destination(const NodeHealth& node, const WriteClass& write_class) const;

@@ -78,28 +78,50 @@ TEST_F(ClientClaimTest, FirstClaimSurvivesAnOutageOfEveryMetadataNode) {
   EXPECT_EQ(read_text(*first), "contents");
 }
 
-TEST_F(ClientClaimTest, FirstClaimSurvivesALongWaitInTheRequestQueue) {
-  // The flows stand for the updates of other clients. One turn of each takes 20 s in all.
-  constexpr int kFlowCount = 10'000;
-  const FileHandle unclaimed_file = create_file("unclaimed");
-  remove_file();
-  get_value(run(*second, second->remove_file(kRootInodeId, "unclaimed")));
-  SimulatedHost& host =
-      cluster.get_host(cluster.get_leader_indexes()[get_inode_partition(file.inode_id)]);
-  std::deque<TaskScope> loads;
-  // Saturated followers do not take over.
-  for (int index = 0; index < kMetadataNodeCount; ++index) {
-    SimulatedHost& voter = cluster.get_host(index);
-    TaskScope& load = loads.emplace_back(voter);
-    for (uint64_t flow_id = 0; flow_id < (&voter == &host ? kFlowCount : 1); ++flow_id) {
-      load.spawn(occupy_queue(voter, voter.get_request_queue(), {kUpdateClaims.id, ~flow_id}, 2ms));
+class ClaimUnderBacklogTest : public ClientClaimTest, public testing::WithParamInterface<int> {
+ protected:
+  // Deletes `file` and `unclaimed_file`. Each flow stands for the updates of another client, and
+  // one of its turns takes 2 ms.
+  void delete_files_under_load(uint64_t flow_count) {
+    remove_file();
+    get_value(run(*second, second->remove_file(kRootInodeId, "unclaimed")));
+    SimulatedHost& host =
+        cluster.get_host(cluster.get_leader_indexes()[get_inode_partition(file.inode_id)]);
+    // Saturated followers do not take over.
+    for (int index = 0; index < kMetadataNodeCount; ++index) {
+      SimulatedHost& voter = cluster.get_host(index);
+      TaskScope& load = loads.emplace_back(voter);
+      for (uint64_t flow_id = 0; flow_id < (&voter == &host ? flow_count : 1); ++flow_id) {
+        load.spawn(
+            occupy_queue(voter, voter.get_request_queue(), {kUpdateClaims.id, ~flow_id}, 2ms));
+      }
     }
   }
-  simulator.run_for(2 * kUnclaimedFileRetention);
+
+  bool is_gone(FileHandle handle) {
+    return has_error(run(*first, first->read_file(handle, 0, 1)), ErrorCode::kFileGone);
+  }
+
+  const FileHandle unclaimed_file = create_file("unclaimed");
+  std::deque<TaskScope> loads;
+};
+
+TEST_P(ClaimUnderBacklogTest, FirstClaimSurvivesALongWaitInTheRequestQueue) {
+  delete_files_under_load(GetParam());
+  simulator.run_for(100s);
   loads.clear();
   simulator.run_for(2 * kUnclaimedFileRetention);
   EXPECT_EQ(read_text(*first), "contents");
-  EXPECT_TRUE(is_error(run(*first, first->read_file(unclaimed_file, 0, 1)), ErrorCode::kFileGone));
+  EXPECT_TRUE(is_gone(unclaimed_file));
+}
+
+INSTANTIATE_TEST_SUITE_P(FlowCounts, ClaimUnderBacklogTest, testing::Values(4500, 6000, 10'000));
+
+TEST_F(ClaimUnderBacklogTest, SteadyBacklogDoesNotKeepAnUnclaimedFile) {
+  delete_files_under_load(100);
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  EXPECT_EQ(read_text(*first), "contents");
+  EXPECT_TRUE(is_gone(unclaimed_file));
 }
 
 TEST_F(ClientClaimTest, ClaimOfAPausedClientSurvivesAChangeOfLeader) {
