@@ -1,4 +1,4 @@
-# Review of the changed tests and promises, 909822ae to a5a3a662
+# Review of the changed tests and promises, 909822ae to 4683abaf
 
 Model-labelled, by a model that wrote none of the changes. Verdicts come from reading, unless a run is named. No C++ test was run.
 No seed changed, and no test repeats its body until it passes. Unlisted changes only add checks, or follow a changed format.
@@ -16,7 +16,8 @@ No seed changed, and no test repeats its body until it passes. Unlisted changes 
 | `test_lock_of_a_write_only_descriptor…` | Stricter | It had required the old size for an unlock. A new test requires the current one |
 | The three tests with the fixture `three_mounts` | Stricter | Their truncation had ended before the write that it should overlap |
 | The tests of a killed mount, a resumed restore, a replaced mirror file, a persistent namespace, an undone conversion and a thread limit | Stricter | They must pass now. The cases that remain open have expected failures, except the race for the last thread |
-| `SegmentOnAHungDisk…`, `FailoverOnASlowNetwork…`, `SlightlySlowLeader…` | Stricter | They permit no failure |
+| `SegmentOnAHungDisk…` | Unchanged | Its fix was reverted, and `first-write-to-hung-disk` is listed again |
+| `FailoverOnASlowNetwork…`, `SlightlySlowLeader…` | Stricter | They permit no failure |
 | `test_takeover_gives_a_revoked_mount_a_new_key` | Repaired | A new helper had taken its mark for root |
 
 ## Promises
