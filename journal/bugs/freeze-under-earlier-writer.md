@@ -18,6 +18,6 @@ The first version checked the claim only for the command. A model testing it fro
 
 **Cost.** The command takes 8 s longer, and 16 bytes of memory per file. A mount's write-only descriptors now cause claims and a session, as its readers and all library handles did. A library writer has two claims in one request.
 
-**What remains.** A client of 0.6.0 makes no such claim. `put` makes one, and [so does a restore](freeze-of-unfinished-files.md). That of a client that is cut off arrives late or expires, as a reader's does.
+**What remains.** A client of 0.6.0 makes no such claim. `put` makes one, and [so does a restore](freeze-of-unfinished-files.md). That of a client that is cut off arrives late or expires, as a reader's does. That is the known issue `freeze-under-silent-writer`, for which no fix was built.
 
-**Test.** `test_recursive_command_skips_a_file_that_was_opened_before`.
+**Test.** `test_recursive_command_skips_a_file_that_was_opened_before`. `test_recursive_command_skips_the_file_of_a_paused_mount` is expected to fail.

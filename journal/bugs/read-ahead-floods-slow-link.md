@@ -25,3 +25,5 @@ On real processes at 100 Mbit/s, the readers then received 24 Mbit/s and no erro
 **What remains.** At 10 Mbit/s, the hedges of the first four reads alone fill the link for 6 s, before anything is known about it. Reads then give `EIO`.
 
 **Tests.** `SlowReaderTest`, and `test_sequential_reads_succeed_at_100_megabits_per_second`.
+
+A model testing page writes later showed the failure at 50 Mbit/s, with 8 files of 4 MiB, also in 0.6.0. The comparison reads of `fsync` fail in the same way, and the stores are dropped with `EIO`. 90 Mbit/s passes. No fix was tried for that.

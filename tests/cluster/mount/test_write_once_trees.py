@@ -17,11 +17,12 @@ import pytest
 
 from administration import check_snapshots_and_mirrors
 from history_checker import system_calls
+from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 from mount_support import (
-    add_mount, expect_errno, join_processes, open_descriptor, pause_mount, run_as_user,
-    start_process,
+    FORK_CONTEXT, add_mount, expect_errno, join_processes, open_descriptor, pause_mount,
+    run_as_user, start_process,
 )
 from test_kernel_attributes import requires_root
 
@@ -314,6 +315,31 @@ def test_slow_restore_freezes_its_file_only_when_it_is_complete(start_cluster, r
             restore.send_signal(signal.SIGCONT)
     assert restore.returncode == 0
     assert copy.stat().st_size == source.stat().st_size and is_frozen(copy)
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue freeze-under-silent-writer")
+def test_recursive_command_skips_the_file_of_a_paused_mount(shared_cluster, shared_directories):
+    def write_records():
+        descriptor = os.open(root / directory.name / "log", os.O_WRONLY | os.O_CREAT)
+        os.write(descriptor, b"first")
+        is_open.set()
+        assert may_continue.wait(120)
+        with contextlib.suppress(PermissionError):
+            os.write(descriptor, b" second")
+
+    directory = shared_directories[1]
+    is_open, may_continue = FORK_CONTEXT.Event(), FORK_CONTEXT.Event()
+    with add_mount(shared_cluster) as (root, pid):
+        # A child of the writer would wait for the paused mount when it closes the descriptor.
+        writer = start_process(write_records)
+        assert is_open.wait(60)
+        with pause_mount(pid):
+            shared_cluster.run_command("write-once", "-r", "on", f"/{directory.name}")
+        may_continue.set()
+        join_processes(writer)
+    contents = (directory / "log").read_bytes()
+    assert contents in (b"first", b"first second")
+    check_known_issue(contents == b"first second", "the open file is frozen")
 
 
 def test_pages_from_before_the_freeze_are_not_served(directories):
