@@ -106,6 +106,7 @@ Measurements and prototypes, including those that failed.
 - [Processor time per write](experiments/cpu-per-write.md)
 - [Earlier figures on one host](experiments/earlier-one-host-figures.md)
 - [Final checks of 0.6.0](experiments/final-checks-0.6.0.md)
+- [Final checks of 0.7.0](experiments/final-checks-0.7.0.md)
 - [Fleet figures up to 0.4.0](experiments/fleet-figures-up-to-0.4.0.md)
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)

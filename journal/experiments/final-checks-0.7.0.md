@@ -1,0 +1,31 @@
+# Final checks of 0.7.0
+
+These ran once each on 4683abaf, the last change of the product, on one loaded machine with Linux 7.3. The verdicts are model-labelled.
+
+| Check | Result |
+|---|---|
+| `make run` and `make package` from a fresh clone, with a warm compiler cache | Pass |
+| pjdfstest, on a default mount and one with `writeback` | 8,798 of 8,798 on each |
+| fsx, four runs of 2 minutes beside `gc run` | 81,894 operations, no error |
+| A rolling upgrade from 0.6.0 under appends and locks, with mixed nodes and mounts, a downgrade and takeovers | No failed call, and equal replicas |
+| Histories under faults, by a model that wrote none of the code | No violation in 41,000 calls with 31 faults |
+| The 237 scripts with which models had shown bugs of 0.6.0 and earlier releases | 224 pass |
+
+The other 13 scripts:
+
+| Count | Reason |
+|---|---|
+| 4 | Known issues: `directory-locks`, `syncfs`, `gateway-overwrite-of-frame` and `refusal-on-slow-disks` |
+| 5 | They stop at a refusal that the changelog lists: `O_RDWR` on a frozen file (3), a bare `--release`, and a large asynchronous write |
+| 3 | Their set-up fails, as it does with 0.6.0 |
+| 1 | It hangs. It stores to a mapping during an outage that it ends only afterwards, and that store now [waits for a leader](../bugs/stale-size-without-a-lease.md). A copy that stores before the outage passes |
+
+## Two cores
+
+1,302 Python tests of d4d3dcc3, about three quarters, ran on two cores of that machine until the run was stopped.
+One failed: a rename gave `ECONNABORTED`, and its mount logged an orderly stop. That was in the second in which a signal was sent to stop the run, but no connection between them was shown.
+The test then passed 4 of 4 runs on those cores.
+
+## Not run
+
+The checker's four overload scenarios, and everything that needs separate machines.
