@@ -52,3 +52,17 @@ The medians of the p99 are within the ranges of 0.6.0. The median listing takes 
 
 The median p99 is 15% higher for the library, and 40% higher through mounts, where it is higher in all three pairs. The ranges overlap, and the cause was not sought.
 A whole run takes 3% more CPU time.
+
+## The release
+
+`e01208b5` and `741e58af` alternated six times, with the nights of the first table.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Library, p99 of a write | 8.8, 9.5, 14.5, 10.3, 10.0, 10.1 | 11.6, 14.6, 10.4, 10.9, 10.8, 11.7 |
+| Library, p50 | 4.4, 4.4, 5.2, 4.9, 4.6, 5.0 | 4.7, 6.3, 4.8, 5.2, 5.1, 5.3 |
+| Mounts, p99 of a write | 11.2, 14.4, 8.8, 7.1, 10.2, 16.3 | 7.9, 8.6, 13.2, 11.7, 9.5, 16.4 |
+| Mounts, p50 | 3.3, 3.1, 3.5, 2.9, 3.0, 3.3 | 3.3, 3.2, 3.6, 3.3, 3.5, 4.0 |
+
+The library's median p99 is 12% higher, and higher in five of the six pairs. In the run with 14.6 ms, the machine's CPUs waited far longer for their host than in the others.
+Through mounts the medians are equal, so the 40% above did not repeat. No write failed, and a whole run takes 3% more CPU time.

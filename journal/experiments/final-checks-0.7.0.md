@@ -8,7 +8,7 @@ These ran once each on 4683abaf, the last change of the product, on one loaded m
 | pjdfstest, on a default mount and one with `writeback` | 8,798 of 8,798 on each |
 | fsx, four runs of 2 minutes beside `gc run` | 81,894 operations, no error |
 | A rolling upgrade from 0.6.0 under appends and locks, with mixed nodes and mounts, a downgrade and takeovers | No failed call, and equal replicas |
-| Histories under faults, by a model that wrote none of the code | No violation in 41,000 calls with 31 faults |
+| Histories under faults, by a model that wrote none of the code | No violation in 119,590 calls through mounts and the library, with 77 faults |
 | The 237 scripts with which models had shown bugs of 0.6.0 and earlier releases | 224 pass |
 
 The other 13 scripts:
@@ -25,6 +25,12 @@ The other 13 scripts:
 1,302 Python tests of d4d3dcc3, about three quarters, ran on two cores of that machine until the run was stopped.
 One failed: a rename gave `ECONNABORTED`, and its mount logged an orderly stop. That was in the second in which a signal was sent to stop the run, but no connection between them was shown.
 The test then passed 4 of 4 runs on those cores.
+
+## Leads
+
+- Without a fault, `link` sometimes takes 2 s while another mount reads the file. The cause is unknown.
+- By reading, an overloaded node that leads well over 8 partitions can still delete a file before [its first claim](../bugs/claim-waits-in-overload.md). 128 partitions on 14 nodes did not show it.
+- By reading, a snapshot that is in progress while a repair reverses a volume's conversion can show later writes.
 
 ## Not run
 
