@@ -7,7 +7,7 @@
 **Cause.** If a node's entry may be cached, its file can have been gone before the call, so the mount let the kernel resolve the path again. But the reply to that repeated lookup is cacheable too, so a second replacement failed the call.
 
 **Fix.** The mount already records the lookup of a change, with its call and path. If that record matches, the call has not used a cached entry, and the change [goes to the replacement](change-by-path-not-applied.md), as without the option.
-`fchmodat2` was not recognized as a change by path on any mount, and now is. The obsolete `futimesat` still is not.
+`fchmodat2` was not recognized as a change by path on any mount, and now is. `futimesat` [followed later](unrecognized-calls-by-path.md).
 
 **Rejected.** An uncacheable reply to such lookups would not help while other threads look the file up.
 

@@ -66,6 +66,7 @@ SystemCall translate_32_bit_call(SystemCall call) {
                                             {296, SYS_mkdirat},
                                             {297, SYS_mknodat},
                                             {298, SYS_fchownat},
+                                            {299, SYS_futimesat},
                                             {300, SYS_newfstatat},
                                             {302, SYS_renameat},
                                             {303, SYS_linkat},
@@ -86,7 +87,11 @@ SystemCall translate_32_bit_call(SystemCall call) {
                                             {412, SYS_utimensat},
                                             {426, SYS_io_uring_enter},
                                             {437, SYS_openat2},
-                                            {452, kFchmodat2Number}});
+                                            {452, kFchmodat2Number},
+                                            {463, kSetxattratNumber},
+                                            {464, kGetxattratNumber},
+                                            {465, kListxattratNumber},
+                                            {466, kRemovexattratNumber}});
   const auto found = std::ranges::find(kNativeNumbers, call.number, &std::pair<long, long>::first);
   call.number = found == kNativeNumbers.end() ? SystemCall::kOther : found->second;
   call.is_32_bit = true;

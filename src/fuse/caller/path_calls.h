@@ -12,6 +12,11 @@ namespace quorumfs {
 
 // That of Linux 6.6.
 inline constexpr long kFchmodat2Number = 452;
+// Those of Linux 6.13.
+inline constexpr long kSetxattratNumber = 463;
+inline constexpr long kGetxattratNumber = 464;
+inline constexpr long kListxattratNumber = 465;
+inline constexpr long kRemovexattratNumber = 466;
 
 // Returns whether `call` is rename(2), which takes no descriptors.
 inline bool is_plain_rename([[maybe_unused]] const SystemCall& call) {
@@ -58,6 +63,9 @@ inline bool is_change_by_path(const SystemCall& call) {
       return (call.arguments[4] & AT_EMPTY_PATH) == 0;
     case kFchmodat2Number:
       return (call.arguments[3] & AT_EMPTY_PATH) == 0;
+#ifdef SYS_futimesat
+    case SYS_futimesat:
+#endif
     case SYS_utimensat:
       return call.arguments[1] != 0;
     default:
@@ -76,6 +84,11 @@ inline bool is_extended_attribute_call_by_path(const SystemCall& call) {
     case SYS_removexattr:
     case SYS_lremovexattr:
       return true;
+    case kSetxattratNumber:
+    case kGetxattratNumber:
+    case kListxattratNumber:
+    case kRemovexattratNumber:
+      return (call.arguments[2] & AT_EMPTY_PATH) == 0;
     default:
       return false;
   }

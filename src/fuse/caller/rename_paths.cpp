@@ -49,6 +49,34 @@ std::optional<uint64_t> find_created_path(const SystemCall& call) {
   }
 }
 
+// Returns the address of the path whose file `call` changes.
+std::optional<uint64_t> find_changed_path(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_truncate:
+    case SYS_setxattr:
+    case SYS_lsetxattr:
+    case SYS_removexattr:
+    case SYS_lremovexattr:
+      return call.arguments[0];
+    case kSetxattratNumber:
+    case kRemovexattratNumber:
+      if (is_extended_attribute_call_by_path(call)) return call.arguments[1];
+      return std::nullopt;
+#ifdef SYS_futimesat
+    case SYS_futimesat:
+#endif
+    case SYS_fchmodat:
+    case kFchmodat2Number:
+    case SYS_fchownat:
+    case SYS_utimensat:
+      if (is_change_by_path(call)) return call.arguments[1];
+      return std::nullopt;
+    default:
+      if (is_change_by_path(call)) return call.arguments[0];
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Task<std::string> read_created_name(CallerInspector& inspector, SystemCall call) {
@@ -73,14 +101,10 @@ Task<RenameRole> read_rename_role(CallerInspector& inspector, SystemCall call, s
 }
 
 Task<std::string> read_changed_path(CallerInspector& inspector, SystemCall call) {
-  constexpr std::array<long, 5> kOtherChanges{SYS_truncate, SYS_setxattr, SYS_lsetxattr,
-                                              SYS_removexattr, SYS_lremovexattr};
-  if (!is_change_by_path(call) && std::ranges::count(kOtherChanges, call.number) == 0) co_return "";
-  const bool takes_descriptor = call.number == SYS_fchmodat || call.number == kFchmodat2Number ||
-                                call.number == SYS_fchownat || call.number == SYS_utimensat;
-  const uint64_t address = call.arguments[takes_descriptor ? 1 : 0];
+  const std::optional<uint64_t> address = find_changed_path(call);
+  if (!address) co_return "";
   co_return co_await inspector.run_memory_reader([call, address] {
-    const SplitPath path = read_path(call.thread_id, address).value_or(SplitPath());
+    const SplitPath path = read_path(call.thread_id, *address).value_or(SplitPath());
     return path.directory + path.name;
   });
 }

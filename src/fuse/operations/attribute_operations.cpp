@@ -371,8 +371,6 @@ void handle_setxattr(fuse_req_t request, fuse_ino_t node_id, const char* name, c
 }
 
 KernelRequest::Handler remove_capability(KernelRequest& request, fuse_ino_t node_id) {
-  // That of Linux 6.13.
-  constexpr long kRemovexattratNumber = 466;
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.nodes.get_node(node_id);
   const pid_t thread_id = request.get_caller().pid;
