@@ -28,7 +28,7 @@ The test then passed 4 of 4 runs on those cores.
 
 ## Leads
 
-- Without a fault, `link` sometimes takes 2 s while another mount reads the file. The cause is unknown.
+- Without a fault, `link` sometimes takes 2 s while another mount reads the file. [One cause](../bugs/link-waits-for-its-own-lock.md) was found later, and needs a writer.
 - By reading, an overloaded node that leads well over 8 partitions can still delete a file before [its first claim](../bugs/claim-waits-in-overload.md). 128 partitions on 14 nodes did not show it.
 - By reading, a snapshot that is in progress while a repair reverses a volume's conversion can show later writes.
 

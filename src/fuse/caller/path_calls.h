@@ -33,6 +33,13 @@ inline std::optional<uint32_t> find_rename_flags(const SystemCall& call) {
   return std::nullopt;
 }
 
+inline bool is_link_creation(const SystemCall& call) {
+#ifdef SYS_link
+  if (call.number == SYS_link) return true;
+#endif
+  return call.number == SYS_linkat;
+}
+
 inline bool is_owner_change_by_descriptor(const SystemCall& call) {
   // An id of -1 stays unchanged.
   return call.number == SYS_fchown &&

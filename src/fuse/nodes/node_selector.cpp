@@ -103,6 +103,13 @@ void NodeSelector::record_absent_entry(pid_t thread_id, EntryKey entry, TimePoin
   record_found_entry(thread_id, entry, 0, now);
 }
 
+bool NodeSelector::has_found_absent_entry(pid_t thread_id, fuse_ino_t parent_id) const {
+  const auto thread = threads_.find(thread_id);
+  if (thread == threads_.end()) return false;
+  const EntryResult& result = thread->second.results[0];
+  return result.node_id == 0 && result.entry.parent_id == parent_id;
+}
+
 // The kernel always looks up a rename's target. For another entry it may have used the cached reply
 // to any thread, and a lookup by another thread may have followed.
 std::vector<std::shared_ptr<MountNode>> NodeSelector::list_checked_nodes(

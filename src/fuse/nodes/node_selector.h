@@ -55,6 +55,8 @@ class NodeSelector {
   // These two record the reply to a lookup. The second also follows the removal of the entry.
   void record_found_entry(pid_t thread_id, EntryKey entry, fuse_ino_t node_id, TimePoint now);
   void record_absent_entry(pid_t thread_id, EntryKey entry, TimePoint now);
+  // Returns whether the thread's last lookup found no entry in the directory `parent_id`.
+  bool has_found_absent_entry(pid_t thread_id, fuse_ino_t parent_id) const;
   // Returns the nodes that the kernel may have found at `entry` for the thread's present call.
   std::vector<std::shared_ptr<MountNode>> list_checked_nodes(pid_t thread_id, EntryKey entry,
                                                              bool is_rename_target) const;

@@ -17,6 +17,8 @@ namespace quorumfs {
 namespace {
 
 constexpr uint64_t kUsageBlockBytes = 4096;
+// A refresh drops the zeroed pages before it needs a lock.
+constexpr Duration kBlockedRefreshTimeout = 50ms;
 constexpr std::string_view kCapabilityAttributeName = "security.capability";
 
 // A flag of FileAttributes. It is not listed, so that `cp -a` and `rsync -X` do not copy it.
@@ -94,6 +96,24 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
   co_return attributes;
 }
 
+// link(2) checks the permissions of its source after it has locked and searched the target's
+// directory. A refresh that needs the same lock can only follow the reply.
+Task<Result<void>> refresh_for_caller(KernelRequest& request, std::shared_ptr<MountNode> node) {
+  MountContext& context = request.get_context();
+  AttributeRefresher& refresher = context.attribute_refresher;
+  const pid_t thread_id = request.get_caller().pid;
+  const KernelAttributes& attributes = node->kernel_attributes;
+  if (!attributes.is_confirmed(attributes.get_change_count()) && refresher.needs_root_lock() &&
+      context.node_selector.has_found_absent_entry(thread_id, FUSE_ROOT_ID)) {
+    if (is_link_creation(co_await context.caller_inspector.read_system_call(thread_id))) {
+      co_await run_with_deadline(refresher.refresh_attributes(node),
+                                 context.get_time() + kBlockedRefreshTimeout);
+      co_return Result<void>{};
+    }
+  }
+  co_return co_await refresher.refresh_attributes(node);
+}
+
 KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node_id,
                                          bool follows_lookup, bool is_seek) {
   MountContext& context = request.get_context();
@@ -115,7 +135,7 @@ KernelRequest::Handler report_attributes(KernelRequest& request, fuse_ino_t node
       if (node->writer_count > 0) node->kernel_attributes.set_has_appender(true);
       QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.end_size_inflation(node));
     }
-    QFS_CO_RETURN_IF_ERROR(co_await context.attribute_refresher.refresh_attributes(node));
+    QFS_CO_RETURN_IF_ERROR(co_await refresh_for_caller(request, node));
     if (is_seek) node->kernel_attributes.record_seek(context.get_time());
   } else if (attributes.is_directory() && node_id != FUSE_ROOT_ID) {
     QFS_CO_ASSIGN_OR_RETURN(
