@@ -15,5 +15,7 @@ Only a limit per partition was rejected by reading: the writes to many partition
 **Cost.** Each unavailable partition can still delay the other page writes by 4 s per attempt.
 So in an outage of the whole cluster, a model testing the fix saw `msync` fail after 50 s with dirty pages in 12 partitions, and after 74 s with 20, instead of after 20 s.
 Failing the queued writes once two partitions have failed was rejected, because that drops the stores of a healthy third one again.
+With 4 MiB in each of 12 partitions, another model saw the `fsync` calls fail at 10 s, 14 s and so on up to 54 s. It built no fix. Failing the queued writes once no node has answered for 10 s would drop stores without an attempt of their own, which the later failure keeps if the outage ends meanwhile.
+This is the known issue `late-msync-failure`, and `test_page_writes_of_many_partitions_fail_in_time` is expected to fail.
 
 **Test.** `test_page_write_succeeds_beside_those_of_an_unavailable_partition` failed without the fix.

@@ -36,6 +36,8 @@ While the size is inflated, the kernel refuses a long `copy_file_range` within o
 
 **Cost.** A mount sends 13 requests per second to the leader of each partition in which it has a file open for reading, instead of 17 to one voter. Programs and published or frozen files need none.
 If 3,000 mounts keep a file of one ordinary directory open, its leader gets 40,000 per second; that was not measured. A failover of over 150 ms drops the pages of mapped data files, and page faults wait for the next leader.
+That includes a store to a page that was cached. An older script that stores during an outage and ends the outage only afterwards therefore hangs in `fuse_readahead`, and continues once the nodes resume.
+A failed fault would end the program with `SIGBUS`, so the wait stays, as the known issue `mapping-waits-in-outage`. `test_store_to_a_cached_page_returns_during_an_outage` is expected to fail.
 
 **What remains.** The [listed cases](../../docs/design/file-watches.md#limits). For a machine or control group that is paused as a whole, no fix exists.
 In `fs/fuse/file.c` of 637315cb400e, `fuse_direct_IO` returns 0 if `offset >= i_size_read(inode)`, before any request, attribute timeout or lock. A program can run first after the resumption, so only a size that is always too large would help.
