@@ -232,8 +232,11 @@ bool LockManager::is_quiescent() const {
 }
 
 void LockManager::resume_renewals() {
-  for (const auto& [inode_id, locks] : inodes_)
+  for (const auto& [inode_id, locks] : inodes_) {
     locks->renewal = session_set_.keep_locks(get_inode_partition(inode_id));
+    if (locks->requested_ranges != locks->granted_ranges)
+      scope_.spawn(release_ungranted_ranges(inode_id));
+  }
 }
 
 void LockManager::record_confirmation(const RequiredLock& lock, uint64_t request_index) {
@@ -381,24 +384,49 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
     grant = locks.grants.extract(owner_key);
     notify_observer(inode_id);
   }
+  const Result<void> response = co_await send_release(inode_id, lock);
+  if (has_error(response, ErrorCode::kTooManyLocks)) {
+    locks.granted_ranges = std::move(granted_ranges);
+    locks.grants.insert(std::move(grant));
+    release->result = Failure(response.error());
+  } else {
+    if (response || !is_client_refusal(response.error()))
+      remove_range(locks.requested_ranges, lock);
+    if (const auto found = locks.grants.find(owner_key); found != locks.grants.end()) {
+      found->second.exclusive_ranges.remove(Range{lock.begin, lock.end});
+    }
+  }
+  notify_observer(inode_id);
+}
+
+Task<void> LockManager::release_ungranted_ranges(InodeId inode_id) {
+  InodeLocks& locks = begin_request(inode_id);
+  const absl::Cleanup finish_request = [&] { end_request(inode_id); };
+  const auto permit = co_await locks.request_mutex.acquire();
+  OwnerRanges ungranted_ranges = locks.requested_ranges;
+  for (const auto& [owner_key, ranges] : locks.granted_ranges)
+    ungranted_ranges[owner_key].remove(ranges);
+  for (const auto& [owner_key, ranges] : ungranted_ranges) {
+    for (const Range range : ranges) {
+      const FileLock lock{.owner = owner_key.first,
+                          .begin = range.begin,
+                          .end = range.end,
+                          .is_flock = owner_key.second};
+      if (co_await send_release(inode_id, lock)) remove_range(locks.requested_ranges, lock);
+    }
+  }
+}
+
+Task<Result<void>> LockManager::send_release(InodeId inode_id, FileLock lock) {
   const proto::MutationRequest request =
       make_lock_request(inode_id, lock, session_.get_client_id());
   const auto send_request = [&] {
     return session_.send_mutation(request, runtime_.get_time() + options_.operation_timeout);
   };
   const auto response = co_await retry_operation(runtime_, send_request, is_transient_error);
-  locks.last_response_time = runtime_.get_time();
-  if (has_error(response, ErrorCode::kTooManyLocks)) {
-    locks.granted_ranges = std::move(granted_ranges);
-    locks.grants.insert(std::move(grant));
-    release->result = Failure(response.error());
-  } else {
-    remove_range(locks.requested_ranges, lock);
-    if (const auto found = locks.grants.find(owner_key); found != locks.grants.end()) {
-      found->second.exclusive_ranges.remove(Range{lock.begin, lock.end});
-    }
-  }
-  notify_observer(inode_id);
+  inodes_.at(inode_id)->last_response_time = runtime_.get_time();
+  if (!response) co_return Failure(response.error());
+  co_return Result<void>{};
 }
 
 }  // namespace quorumfs

@@ -136,7 +136,8 @@ class LockManager {
     OwnerRanges granted_ranges;
     // Has the keys of `granted_ranges`.
     std::map<OwnerKey, Grant> grants;
-    // Also includes the acquisitions that were cancelled or had an unknown outcome.
+    // Also includes the acquisitions that were cancelled or had an unknown outcome, and the ranges
+    // whose release was refused because of this client's key or version.
     OwnerRanges requested_ranges;
     // How often an owner has left `granted_ranges`.
     uint64_t released_owner_count = 0;
@@ -172,6 +173,10 @@ class LockManager {
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
   Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Release> release);
+  // After a takeover, releases the requested ranges that no caller holds.
+  Task<void> release_ungranted_ranges(InodeId inode_id);
+  // Call it under `request_mutex`. It repeats the request after each transient error.
+  Task<Result<void>> send_release(InodeId inode_id, FileLock lock);
   Task<Result<proto::MutationResponse>> send_under_locks(std::shared_ptr<const InodeLocks> locks,
                                                          proto::MutationRequest request,
                                                          Deadline deadline,

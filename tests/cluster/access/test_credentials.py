@@ -204,6 +204,30 @@ def test_takeover_gives_a_revoked_mount_a_new_key(shared_cluster):
         assert os.read(descriptor, 100) == volume.encode()
 
 
+def try_lock(file, offset):
+    try:
+        fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+    except BlockingIOError:
+        return False
+    return True
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_unlock_on_a_revoked_mount_takes_effect_after_a_takeover(shared_cluster):
+    volume = create_volume(shared_cluster)
+    with (mount_with_credential(shared_cluster, "--volume", volume, name=volume) as root,
+          open_descriptor(root / "file", os.O_RDWR) as holder,
+          open_descriptor(shared_cluster.mounts[0] / volume[1:] / "file", os.O_RDWR) as waiter):
+        fcntl.lockf(holder, fcntl.LOCK_EX, 2)
+        shared_cluster.run_command("credential", "revoke", volume)
+        fcntl.lockf(holder, fcntl.LOCK_UN, 1)
+        replace_key(shared_cluster, root, volume)
+
+        wait_until(lambda: try_lock(waiter, offset=0))
+        assert not try_lock(waiter, offset=1)
+        assert os.write(holder, b"x") == 1
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("has_store", [False, True])
 def test_revocation_fails_the_accesses_to_a_mapping(shared_cluster, has_store):
