@@ -310,6 +310,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin recover` beside renames left wrong link counts](bugs/link-counts-beside-renames.md)
 - [`link` of a live file gave `ENOENT`](bugs/link-of-live-file-enoent.md)
 - [`link` of a write-once file gave `ENOENT` while it was rendered again](bugs/link-of-rewritten-frame.md)
+- [A `link` into the mount's root took 2 s without a fault](bugs/link-waits-for-its-own-lock.md)
 - [A listing through an NFS server omitted files during a cleanup](bugs/listing-offsets.md)
 - [A listing brought back a file that the same mount had deleted](bugs/listing-restores-deleted-file.md)
 - [Jobs wrote to the local directory under the mount point](bugs/local-directory-at-boot.md)
@@ -468,6 +469,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
 - [`credential revoke` never succeeded while a node's first disk had failed](bugs/revocation-with-failed-disk.md)
+- [A revoked mount forgot its unlocks](bugs/revoked-mount-forgot-unlocks.md)
 - [A revoked mount hung the programs with mappings, and refused a new key](bugs/revoked-mount-hangs-mappings.md)
 - [A revoked mount could not load a new key](bugs/revoked-mount-refused-takeover.md)
 - [Merging and compaction took space that they could not give back](bugs/rewrites-fill-the-cluster.md)
@@ -568,6 +570,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`unpublish` left an empty listing for a process that had entered before `publish`](bugs/unpublished-empty-listing.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
+- [`futimesat`, `setxattrat` and `removexattrat` gave `ESTALE` beside replacements](bugs/unrecognized-calls-by-path.md)
 - [A creation gave `EIO` and was applied; a `chmod` succeeded and was not](bugs/untrue-create-and-chmod-results.md)
 - [Updates of dirty mappings delayed other files](bugs/updates-write-single-pages.md)
 - [The upgrade test failed when the host's disk stalled](bugs/upgrade-test-on-stalled-disk.md)
