@@ -239,5 +239,7 @@ def test_concurrent_truncating_opens_succeed_on_slow_disks(start_cluster):
     with ThreadPoolExecutor(200) as executor:
         opens = [executor.submit(client.open, "/b/log", "wb") for _ in range(200)]
         errors = [error for future in opens if (error := future.exception(60))]
-    assert len(errors) < len(opens) and all(error.errno == errno.EIO for error in errors)
-    check_known_issue(not errors, f"{len(errors)} opens were refused")
+    assert len(errors) < len(opens)
+    # An open that leaves the queue just before its deadline can have an unknown outcome.
+    assert {error.errno for error in errors} <= {errno.EIO, errno.ETIMEDOUT}, errors
+    check_known_issue(not errors, f"{len(errors)} opens failed")

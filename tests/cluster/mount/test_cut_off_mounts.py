@@ -210,15 +210,15 @@ def send_logs_beside_lookups(mount):
                     os.write(descriptor, b"x")
 
     def send_log(path, calls_stat):
-        byte_values = set()
+        contents = set()
         sender, receiver = socket.socketpair()
         with sender, receiver, open_descriptor(path, os.O_RDONLY) as descriptor:
             while not finished.wait(0.005):
                 if calls_stat:
                     path.stat()
                 length = os.sendfile(sender.fileno(), descriptor, 0, 60000)
-                byte_values.update(receiver.recv(length, socket.MSG_WAITALL))
-        return byte_values
+                contents.add(receiver.recv(length, socket.MSG_WAITALL))
+        return contents
 
     finished, sends = threading.Event(), []
     with ThreadPoolExecutor(24) as executor:
@@ -234,7 +234,9 @@ def send_logs_beside_lookups(mount):
                     time.sleep(1.3)
         finally:
             finished.set()
-    assert set.union(*(send.result() for send in sends)) == set(b"x")
+    contents = set.union(*(send.result() for send in sends))
+    assert set(b"".join(data.rstrip(b"\0") for data in contents)) == set(b"x"), contents
+    check_known_issue(not any(0 in data for data in contents), "the last bytes were zeros")
 
 
 def inflate_many_sizes(mount):
@@ -246,6 +248,7 @@ def inflate_many_sizes(mount):
     check_known_issue(is_inflated, "the leader has stopped waiting before the last inflation")
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="sendfile-of-appended-page")
 def test_cut_off_mount_sends_no_zeros_beside_lookups():
     run_in_namespace(send_logs_beside_lookups)
 

@@ -287,10 +287,11 @@ def test_deletion_of_a_write_only_lock_file_fences_nobody(shared_directories):
 def start_cluster_with_two_partitions(start_cluster):
     """Also return a directory of the second partition, and 5 of its voters that the first lacks."""
     cluster = start_cluster(node_count=27, arguments=["--partitions", 2])
-    root = cluster.mounts[0]
-    for name in ("a", "b"):
-        (root / name).mkdir()
-    (directory,) = (path for path in root.iterdir() if path.stat().st_ino & PARTITION_MASK)
+    # A repeated attempt or a leader change can put two consecutive directories in one partition.
+    paths = [cluster.mounts[0] / name for name in "abcd"]
+    for path in paths:
+        path.mkdir()
+    directory = next(path for path in paths if path.stat().st_ino & PARTITION_MASK)
     healthy, failed = (set(group["members"])
                        for group in cluster.get_report("status")["partitions"])
     victims = [int(name.removeprefix("node.")) for name in failed - healthy][:5]
