@@ -297,6 +297,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [On a slow link, copies missed acknowledged appends](bugs/late-heartbeats-renew-lease.md)
 - [A large write on a mount exceeds 2 s (open)](bugs/late-large-write.md)
 - [A rename that timed out applied later](bugs/late-rename.md)
+- [A killed holder's write through another client replaces the next holder's](bugs/late-write-of-killed-holder.md)
 - [A write that timed out applied after a truncation](bugs/late-write.md)
 - [Frequent changes of leader kept the lock of a dead mount](bugs/leader-changes-keep-locks.md)
 - [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
