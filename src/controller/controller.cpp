@@ -9,6 +9,8 @@ namespace quorumfs {
 namespace {
 
 constexpr std::string_view kMapKey = "m";
+// Its value is the last MapChange.epoch_start_time_ns, as a big-endian integer.
+constexpr std::string_view kEpochStartTimeKey = "e";
 // Releases up to 0.4 stored ClusterMap.banned_node_ids under this tag.
 constexpr char kBannedNodeTag = 'b';
 constexpr std::string_view kAppliedResult = "applied";
@@ -23,6 +25,7 @@ Controller::Controller(Replica& replica, ClusterView& view, const ControllerOpti
 void Controller::load_map() {
   map_.Clear();
   epoch_start_time_ = replica_.get_runtime().get_time();
+  load_epoch_start_time();
   if (!replica_.get_store().get_record(kMapKey, map_)) return;
   const std::string prefix = encode_key(kBannedNodeTag);
   replica_.get_store().scan(prefix, get_prefix_end(prefix),
@@ -32,6 +35,27 @@ void Controller::load_map() {
                               return true;
                             });
   publish_map();
+}
+
+// A wrong wall clock starts one epoch early, or late by at most one interval. Both are safe.
+void Controller::load_epoch_start_time() {
+  const std::optional<std::string> value = replica_.get_store().get(kEpochStartTimeKey);
+  if (!value) return;
+  const Runtime& runtime = replica_.get_runtime();
+  const Duration start_time(decode_key_integer<uint64_t>(*value, 0));
+  const Duration age = Duration(runtime.get_wall_time_ns()) - start_time;
+  epoch_start_time_ = runtime.get_time() - std::max(age, Duration::zero());
+}
+
+void Controller::plan_epoch_start_time(proto::MapChange& change) const {
+  if (get_cluster_version(map_) < kCorrectionsFeature.version) return;
+  const Runtime& runtime = replica_.get_runtime();
+  if (change.epoch() > map_.epoch()) {
+    change.set_epoch_start_time_ns(runtime.get_wall_time_ns());
+  } else if (!replica_.get_store().get(kEpochStartTimeKey)) {
+    const Duration age = runtime.get_time() - epoch_start_time_;
+    change.set_epoch_start_time_ns(runtime.get_wall_time_ns() - age / 1ns);
+  }
 }
 
 void Controller::publish_map() {
@@ -61,6 +85,10 @@ bool Controller::apply_change(proto::MapChange& change) {
   if (change.epoch() > map_.epoch()) {
     map_.set_epoch(change.epoch());
     epoch_start_time_ = replica_.get_runtime().get_time();
+  }
+  if (change.epoch_start_time_ns() != 0) {
+    replica_.get_store().put(kEpochStartTimeKey, encode_key(change.epoch_start_time_ns()));
+    load_epoch_start_time();
   }
   if (change.cluster_version() != 0) map_.set_cluster_version(change.cluster_version());
   if (change.announces_rollback()) map_.set_rollback_epoch(map_.epoch());
@@ -151,6 +179,7 @@ Task<Result<void>> Controller::change_map(ChangePlanner planner, Deadline deadli
   QFS_CO_RETURN_IF_ERROR(planner(map_, change));
   if (change.ByteSizeLong() == 0) co_return {};
   change.set_base_version(map_.version());
+  plan_epoch_start_time(change);
   QFS_CO_ASSIGN_OR_RETURN(const std::string result,
                           co_await replica_.propose(command.SerializeAsString(), deadline));
   if (result == kAppliedResult) co_return {};

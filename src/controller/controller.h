@@ -31,7 +31,7 @@ class Controller final : public StateMachine {
   // Valid until the caller next suspends.
   const proto::ClusterMap& get_map() const { return map_; }
   bool is_node_banned(NodeId node_id) const;
-  // When this replica applied the current epoch, or started.
+  // When the current epoch began. Below feature version 3, when this replica applied it or started.
   TimePoint get_epoch_start_time() const { return epoch_start_time_; }
   NodeMonitor& get_monitor() { return monitor_; }
   // On the leader: the nodes that send heartbeats but accept no connections, as far as they are
@@ -42,6 +42,8 @@ class Controller final : public StateMachine {
 
  private:
   void load_map();
+  void load_epoch_start_time();
+  void plan_epoch_start_time(proto::MapChange& change) const;
   bool apply_change(proto::MapChange& change);
   void publish_map();
   void log_change(const proto::MapChange& change) const;

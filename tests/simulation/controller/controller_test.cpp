@@ -4,7 +4,6 @@
 #include "common/key_encoding.h"
 #include "controller/bootstrap.h"
 #include "protocol/controller_methods.h"
-#include "support/known_issue.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
 #include "support/simulated_cluster.h"
@@ -188,25 +187,78 @@ TEST_P(ControllerTest, ColdStartKeepsTheEpochAndRefusesASecondBootstrap) {
       host_, bootstrap_cluster(client_->get_rpc_client(), addresses, 4, host_.get_time() + 5s))));
 }
 
-TEST(EpochTimerTest, RepeatedRestartsDoNotPostponeTheNextEpoch) {
-  constexpr Duration kEpochInterval = 20s;
-  Simulator simulator(1);
-  SimulatedCluster::Options options;
-  options.node.controller.epoch_interval = kEpochInterval;
-  SimulatedCluster cluster(simulator, options);
-  const auto get_epoch = [&] {
-    return cluster.find_node(0)->get_cluster_view().get_map()->epoch();
-  };
+class EpochTimerTest : public testing::Test {
+ protected:
+  static constexpr Duration kEpochInterval = 20s;
+
+  void start_cluster(FeatureVersion version = kMaxFeatureVersion) {
+    SimulatedCluster::Options options;
+    options.node.controller.epoch_interval = kEpochInterval;
+    options.node.max_feature_version = version;
+    cluster_.emplace(simulator_, options);
+  }
+
+  void restart_nodes(Duration wall_clock_step = 0s) {
+    for (int index = 0; index < cluster_->get_node_count(); ++index) {
+      cluster_->crash_node(index);
+      cluster_->get_host(index).shift_wall_clock(wall_clock_step);
+      ASSERT_TRUE(is_ok(cluster_->start_node(index)));
+    }
+  }
+
+  Epoch get_epoch() { return cluster_->find_node(0)->get_cluster_view().get_map()->epoch(); }
+
+  bool wait_for_epoch(Epoch epoch, Duration timeout) {
+    return simulator_.run_until([&] { return get_epoch() >= epoch; }, timeout);
+  }
+
+  Simulator simulator_{1};
+  std::optional<SimulatedCluster> cluster_;
+};
+
+TEST_F(EpochTimerTest, RepeatedRestartsDoNotPostponeTheNextEpoch) {
+  start_cluster();
   const Epoch initial_epoch = get_epoch();
   for (int restart_count = 0; restart_count < 3; ++restart_count) {
-    for (int index = 0; index < cluster.get_node_count(); ++index) {
-      cluster.crash_node(index);
-      ASSERT_TRUE(is_ok(cluster.start_node(index)));
-    }
-    simulator.run_for(kEpochInterval / 2);
+    restart_nodes();
+    simulator_.run_for(kEpochInterval / 2);
   }
-  check_known_issue(get_epoch() > initial_epoch, "a restart resets the epoch's timer", get_epoch());
-  EXPECT_TRUE(simulator.run_until([&] { return get_epoch() > initial_epoch; }, kEpochInterval));
+  EXPECT_GT(get_epoch(), initial_epoch);
+}
+
+TEST_F(EpochTimerTest, RestartDoesNotEndARecentEpoch) {
+  start_cluster();
+  const Epoch epoch = get_epoch() + 1;
+  ASSERT_TRUE(wait_for_epoch(epoch, 2 * kEpochInterval));
+  restart_nodes();
+  simulator_.run_for(kEpochInterval / 2);
+  EXPECT_EQ(get_epoch(), epoch);
+}
+
+TEST_F(EpochTimerTest, WallClockStepAffectsOnlyOneEpoch) {
+  start_cluster();
+  const Epoch initial_epoch = get_epoch() + 1;
+  ASSERT_TRUE(wait_for_epoch(initial_epoch, 2 * kEpochInterval));
+  restart_nodes(/*wall_clock_step=*/1h);
+  simulator_.run_for(kEpochInterval / 2);
+  EXPECT_EQ(get_epoch(), initial_epoch + 1);
+  restart_nodes(/*wall_clock_step=*/-2h);
+  EXPECT_TRUE(wait_for_epoch(initial_epoch + 2, kEpochInterval + 5s));
+}
+
+// A replica of 0.6.0 would not store it.
+TEST_F(EpochTimerTest, StartTimeIsNotStoredBelowVersion3) {
+  start_cluster(/*version=*/2);
+  ASSERT_TRUE(wait_for_epoch(get_epoch() + 1, 2 * kEpochInterval));
+  int replica_count = 0;
+  for (int index = 0; index < cluster_->get_node_count(); ++index) {
+    const auto replica =
+        cluster_->find_node(index)->find_group_host()->find_replica(kControllerGroupId);
+    if (!replica) continue;
+    ++replica_count;
+    EXPECT_FALSE(replica->get_store().get("e")) << "node." << index;
+  }
+  EXPECT_EQ(replica_count, kVoterCount);
 }
 
 TEST_P(ControllerTest, RandomCrashesDuringReplicaMovesConverge) {
