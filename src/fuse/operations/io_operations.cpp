@@ -72,7 +72,7 @@ void record_page_read(MountContext& context, MountNode& node, uint64_t offset, u
   }
 }
 
-// Errors: kUnavailable if the file's watch stays expired; kFileGone.
+// Errors: kUnavailable if the file's watch stays expired; kUnauthenticated; kFileGone.
 Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNode& node,
                                             PageAccessQueue::Access& page_read, SystemCall call) {
   const PageAccessQueue& accesses = node.mapping.accesses;
@@ -81,6 +81,11 @@ Task<Result<void>> wait_for_page_read_start(MountContext& context, const MountNo
     const bool may_refault = call.number != SYS_sendfile && call.number != SYS_copy_file_range &&
                              accesses.had_pages_at_suspension();
     if (accesses.are_reads_suspended() && !may_refault) co_return make_expired_watch_error();
+  }
+  // The client's caches could answer the read, but no leader can confirm its result.
+  if (accesses.are_reads_suspended() && accesses.is_client_refused()) {
+    co_return make_error(ErrorCode::kUnauthenticated,
+                         "the cluster refuses this mount's key or program version");
   }
   if (!accesses.are_reads_refused()) co_return Result<void>{};
   co_return make_error(ErrorCode::kFileGone,

@@ -73,9 +73,10 @@ class PageAccessQueue {
   // While they are suspended, no page read starts.
   void set_reads_suspended(bool is_suspended);
   bool are_reads_suspended() const { return are_reads_suspended_; }
-  // For a suspension that no leader will end: page reads and commits start, and get the cluster's
-  // error. It lasts until the next change of the suspension.
+  // For a suspension that no leader will end: page reads and commits stop waiting, and fail. It
+  // lasts until the next change of the suspension.
   void record_client_refusal();
+  bool is_client_refused() const { return is_client_refused_; }
   // Returns whether any suspension began with cached pages.
   bool had_pages_at_suspension() const { return had_pages_at_suspension_; }
   // For a node whose pages no watch can keep current.

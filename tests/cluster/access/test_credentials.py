@@ -262,6 +262,40 @@ def test_revocation_fails_the_accesses_to_a_mapping(shared_cluster, has_store):
         assert (root / "file").read_text() == volume
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_revocation_fails_a_page_fault_that_the_read_cache_could_answer(shared_cluster):
+    def use_mapping():
+        faulthandler.disable()
+        descriptor = os.open(root / "file", os.O_RDONLY)
+        with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+            is_mapped.set()
+            assert is_published.wait(120)
+            assert mapping[:] == os.pread(descriptor, len(data), 0) == data
+            has_read.set()
+            assert is_revoked.wait(120)
+            return mapping[0]
+
+    volume, data = create_volume(shared_cluster), os.urandom(100_000)
+    directory = shared_cluster.mounts[0] / volume[1:] / "frames"
+    directory.mkdir()
+    (directory / "file").write_bytes(data)
+    is_mapped, is_published, has_read, is_revoked = (FORK_CONTEXT.Event() for _ in range(4))
+    with mount_with_credential(shared_cluster, "--volume", volume, name=volume) as mount_point:
+        root = mount_point / "frames"
+        process = start_process(use_mapping)
+        assert is_mapped.wait(60)
+        shared_cluster.run_command("publish", "--yes", f"{volume}/frames")
+        time.sleep(1)
+        is_published.set()
+        assert has_read.wait(60)
+        shared_cluster.run_command("credential", "revoke", volume)
+        # The expiry of the watch drops the page meanwhile.
+        time.sleep(CLAIM_REPORT_SECONDS)
+        is_revoked.set()
+        process.join(30)
+        assert process.exitcode == -signal.SIGBUS
+
+
 @pytest.mark.parametrize("right, command", [
     ("--volume=/", "status"), ("--volume=/", "inspect /file"), ("--volume=/", "backfill wait"),
     ("--volume=/", "dashboard"), ("--read-only", "backfill wait"),
