@@ -65,6 +65,9 @@ def test_space_on_too_few_nodes_is_not_reported_as_writable(start_cluster):
 def test_failed_disks_consume_the_repair_reserve(start_cluster):
     cluster = start_cluster(node_count=15, arguments=["--disks", 2],
                             settings={"storage.capacity_bytes": 8 * MEBIBYTE})
+    # Until the controller has first set the repair reserve, a new cluster reports it as writable.
+    wait_until(lambda: cluster.get_report("status")["capacity"]["writable_bytes"]
+               <= 0.95 * 16 * MEBIBYTE * 10)
     initial_bytes = cluster.get_report("status")["capacity"]["writable_bytes"]
     old_path, old_data = cluster.mounts[0] / "old", os.urandom(initial_bytes * 6 // 10)
     old_path.write_bytes(old_data)
