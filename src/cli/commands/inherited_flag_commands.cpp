@@ -3,6 +3,7 @@
 #include "client/immutable/writer_registry.h"
 #include "client/overload_retry.h"
 #include "client/path_resolution.h"
+#include "client/tree/rollback_detector.h"
 #include "client/tree/visited_entry.h"
 #include "io/runtime/concurrent_loop.h"
 #include "protocol/claim_timing.h"
@@ -38,10 +39,13 @@ class InheritedFlagCommand final : public FileCommand {
 
   Task<Result<void>> run_with_client(EventLoop& loop, Client& client) override {
     TreeOperation operation(loop, options_.file_concurrency, !options_.is_quiet);
+    const RollbackDetector rollbacks(client);
     const Result<void> changed = co_await process_all_paths(
         paths_, [&](const std::string& path) { return change_path(client, operation, path); });
     const Result<void> frozen = co_await freeze_files(client);
-    co_return operation.finish(changed ? frozen : changed);
+    Result<void> result = changed ? frozen : changed;
+    if (result && options_.is_recursive) result = co_await rollbacks.check_no_rollback();
+    co_return operation.finish(result);
   }
 
   Task<Result<void>> freeze_files(Client& client) {
