@@ -243,6 +243,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A finished io_uring append made an AIO overwrite fail](bugs/finished-append-refuses-overwrite.md)
 - [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
+- [A recursive change of a flag succeeded without a part of its tree](bugs/flag-skips-renamed-directory.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
 - [After a failover, the former gateway applied its old changes](bugs/former-gateway-applied-old-changes.md)
@@ -348,6 +349,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An asynchronous write was given the flags of another call](bugs/misattributed-asynchronous-writes.md)
 - [`mkdir -p` in a snapshot hid all snapshots](bugs/mkdir-hid-snapshots.md)
 - [`mmap` during a large overwrite deadlocked its process](bugs/mmap-during-large-write.md)
+- [Tests of the mount that failed now and then](bugs/mount-tests-under-load.md)
 - [Live files gave `ESTALE` after another mount had moved their directory](bugs/moved-directory-estale.md)
 - [A live directory was listed as empty](bugs/moved-directory-marked-dead.md)
 - [`..` named the old parent of a moved directory](bugs/moved-directory-stale-parent.md)
@@ -447,6 +449,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [On slow disks, the rename of an open file between partitions fails (not fixed)](bugs/rename-of-open-file-on-slow-disks.md)
 - [Reordered disks blocked a cold start](bugs/reordered-disks-block-cold-start.md)
 - [Repair used up the reserve, after which deletions freed nothing](bugs/repair-exhausts-reserve.md)
+- [The test of failed disks read the capacity before the reserve was set](bugs/repair-reserve-test-read-early-capacity.md)
 - [Repair stalled on a full cluster of unequal nodes](bugs/repair-stalls-on-unequal-nodes.md)
 - [A repeated page write undid another client's write](bugs/repeated-page-write.md)
 - [A repeated release undid a later hold](bugs/repeated-release-undid-hold.md)
@@ -456,7 +459,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A replica was deleted by a map that had been replaced](bugs/replica-deleted-by-replaced-map.md)
 - [At a quota, a renderer emptied every frame and exited with 0](bugs/rerender-at-quota.md)
 - [A restart beside four lost voters leaves no leader (open, no fix is possible)](bugs/restart-with-lost-voters.md)
-- [Repeated restarts postpone reclamation (open)](bugs/restarts-postpone-reclamation.md)
+- [Repeated restarts postponed reclamation](bugs/restarts-postpone-reclamation.md)
 - [A restore accepted a backup whose data was gone](bugs/restore-accepts-unusable-backup.md)
 - [One slow disk left all partitions suspended](bugs/restore-blocked-by-slow-disk.md)
 - [After a restore, a leased write to a discarded file gave `ETIMEDOUT`](bugs/restore-leased-write-errno.md)
@@ -473,6 +476,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A revoked mount forgot its unlocks](bugs/revoked-mount-forgot-unlocks.md)
 - [A revoked mount hung the programs with mappings, and refused a new key](bugs/revoked-mount-hangs-mappings.md)
 - [A revoked mount could not load a new key](bugs/revoked-mount-refused-takeover.md)
+- [A page fault kept a revoked mount in a loop](bugs/revoked-mount-repeated-page-read.md)
 - [Merging and compaction took space that they could not give back](bugs/rewrites-fill-the-cluster.md)
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
 - [A quick rolling restart refuses writes although only one node is down](bugs/rolling-restart-refuses-writes.md)
