@@ -109,12 +109,25 @@ class NamespaceRepair {
     return enclosing_ids;
   }
 
-  // Returns those of find_undone_conversions() whose enclosing volume has no snapshots. The inodes
-  // have preserved no versions for those, and would show later changes there.
+  Task<Result<proto::SnapshotList>> fetch_snapshots(VolumeId volume_id) {
+    proto::ListSnapshotsRequest request;
+    request.set_volume_id(volume_id);
+    return query_partition(cluster_.group_client, kCatalogPartitionId, kListSnapshots, request);
+  }
+
+  // Includes the snapshots that are being taken.
+  Task<Result<bool>> has_snapshots(VolumeId volume_id) {
+    QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await fetch_snapshots(volume_id));
+    co_return !list.snapshots().empty() || list.unfinished_count() > 0;
+  }
+
+  // Returns those of find_undone_conversions() where neither volume has snapshots. The inodes have
+  // preserved no versions for the enclosing volume's, and would show later changes there. Their own
+  // volume's snapshots would lose them.
   Task<Result<std::map<VolumeId, VolumeId>>> prepare_reversals() {
     std::map<VolumeId, VolumeId> enclosing_ids;
     for (const auto& [volume_id, enclosing_id] : find_undone_conversions()) {
-      // It prevents new snapshots of the enclosing volume, until correct_volumes() erases it.
+      // It prevents new snapshots of both volumes, until correct_volumes() erases it.
       proto::CorrectNamespaceRequest request;
       *request.mutable_state() = state_;
       request.set_inode_id(volume_id);
@@ -122,12 +135,18 @@ class NamespaceRepair {
       request.mutable_catalog_change()->set_parent_volume_id(enclosing_id);
       request.mutable_catalog_change()->set_is_converting(true);
       QFS_CO_RETURN_IF_ERROR(co_await send_correction(kRootInodeId, request));
-      proto::ListSnapshotsRequest listing;
-      listing.set_volume_id(enclosing_id);
-      QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
-                              co_await query_partition(cluster_.group_client, kCatalogPartitionId,
-                                                       kListSnapshots, listing));
-      if (list.snapshots().empty()) {
+      QFS_CO_ASSIGN_OR_RETURN(const bool has_own_snapshots, co_await has_snapshots(volume_id));
+      QFS_CO_ASSIGN_OR_RETURN(const bool has_enclosing_snapshots,
+                              co_await has_snapshots(enclosing_id));
+      if (has_own_snapshots) {
+        retained_volume_ids_.insert(volume_id);
+        cluster_.report_progress(
+            "The conversion of {0} to a volume is partly undone, and that volume has snapshots. "
+            "The enclosing volume takes no snapshots until you {1}run "
+            "`quorumfs volume create --existing {0}`.",
+            names_.get_path(volume_id),
+            has_enclosing_snapshots ? "delete its existing ones and " : "");
+      } else if (!has_enclosing_snapshots) {
         enclosing_ids[volume_id] = enclosing_id;
       } else {
         cluster_.report_progress(
@@ -187,9 +206,32 @@ class NamespaceRepair {
       if (!problem.correction) continue;
       *problem.correction->mutable_state() = state_;
       problem.correction->set_inode_id(problem.inode_id);
+      if (problem.correction->catalog_change().erases_record()) {
+        if (retained_volume_ids_.contains(problem.inode_id)) continue;
+        QFS_CO_RETURN_IF_ERROR(co_await plan_snapshot_deletion(*problem.correction));
+      }
       QFS_CO_RETURN_IF_ERROR(
           co_await send_correction(problem.routing_inode_id, *problem.correction));
       cluster_.report_progress("Corrected: {}.", problem.description);
+    }
+    co_return {};
+  }
+
+  // `erasure` is that of a volume's record. Once the volume has no directory, no path leads to its
+  // snapshots, and no command could release or delete them.
+  Task<Result<void>> plan_snapshot_deletion(proto::CorrectNamespaceRequest& erasure) {
+    const VolumeId volume_id = erasure.catalog_change().volume_id();
+    const bool has_inodes = std::ranges::any_of(names_.get_inodes(), [&](const auto& element) {
+      const auto& inode = element.second.inode;
+      return inode && inode->link_count > 0 && inode->volume_id == volume_id;
+    });
+    if (has_inodes || !cluster_.view.check_feature(kCorrectionsFeature)) co_return {};
+    erasure.set_deletes_snapshots(true);
+    QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await fetch_snapshots(volume_id));
+    for (const proto::SnapshotRecord& record : list.snapshots()) {
+      cluster_.report_progress(
+          "Deleting the snapshot \"{}\" with {} holders, because volume_id={} no longer exists.",
+          absl::CHexEscape(record.name()), record.holders_size(), volume_id);
     }
     co_return {};
   }
@@ -354,6 +396,8 @@ class NamespaceRepair {
   std::vector<proto::NamespaceStatus> statuses_;
   NamespaceCheck names_;
   bool has_created_root_ = false;
+  // Undone conversions whose volume has snapshots. Their records stay, as `converting`.
+  std::set<VolumeId> retained_volume_ids_;
 };
 
 }  // namespace

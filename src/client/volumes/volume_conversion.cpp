@@ -103,9 +103,8 @@ class VolumeConversion {
     if (checked_volume_ids_.contains(old_volume_id)) co_return {};
     const auto fetch_list = [&] { return list_snapshots(client_, old_volume_id); };
     QFS_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list, co_await retry_request(fetch_list));
-    if (!list.snapshots().empty()) {
-      co_return make_error(ErrorCode::kBusy, "the enclosing volume has {} snapshots",
-                           list.snapshots_size());
+    if (const uint32_t count = list.snapshots_size() + list.unfinished_count(); count > 0) {
+      co_return make_error(ErrorCode::kBusy, "the enclosing volume has {} snapshots", count);
     }
     checked_volume_ids_.insert(old_volume_id);
     co_return {};

@@ -145,11 +145,16 @@ Result<proto::CorrectNamespaceResponse> correct_namespace(PartitionTables& table
       }));
   if (((request.has_catalog_change() || request.has_volume_root_flag()) &&
        !tables.has_feature(kVolumesFeature)) ||
-      ((request.orphan_volume_id() != kRootVolumeId || request.has_volume_id()) &&
+      ((request.orphan_volume_id() != kRootVolumeId || request.has_volume_id() ||
+        request.deletes_snapshots()) &&
        !tables.has_feature(kCorrectionsFeature))) {
     return make_error(ErrorCode::kUnavailable, "the leader has not raised the format version yet");
   }
   if (request.has_catalog_change()) {
+    if (request.deletes_snapshots()) {
+      QFS_RETURN_IF_ERROR(
+          tables.snapshot_catalog.delete_all_snapshots(request.catalog_change().volume_id()));
+    }
     tables.catalog.apply_change(request.catalog_change());
   } else if (request.has_volume_root_flag()) {
     QFS_RETURN_IF_ERROR(set_volume_root_flag(tables, request, time_ns));

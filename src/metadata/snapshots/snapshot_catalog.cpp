@@ -219,6 +219,20 @@ void SnapshotCatalog::erase_schedule(VolumeId volume_id) {
   save_list(volume_id, std::move(list));
 }
 
+Result<void> SnapshotCatalog::delete_all_snapshots(VolumeId volume_id) {
+  proto::SnapshotList list = get_list(volume_id);
+  for (Record& record : *list.mutable_snapshots()) {
+    if (record.state() < Record::LISTED) {
+      return make_error(ErrorCode::kUnavailable, "a snapshot of volume_id={} is being taken",
+                        volume_id);
+    }
+    if (record.state() == Record::LISTED) record.set_state(Record::DELETED);
+  }
+  list.clear_schedule();
+  save_list(volume_id, std::move(list));
+  return {};
+}
+
 void SnapshotCatalog::save_list(VolumeId volume_id, proto::SnapshotList list) {
   const keys::FixedKey key(keys::kSnapshotCatalogTag, volume_id);
   if (list.snapshots().empty() && !list.has_schedule()) {

@@ -43,6 +43,8 @@ class SnapshotCatalog {
   // Lists the snapshot under a generated name if it has no record.
   void mark_damaged(SnapshotKey key, int64_t time_ns);
   void erase_schedule(VolumeId volume_id);
+  // Ignores holds, and erases the schedule too. Errors: kUnavailable until the volume's rounds end.
+  Result<void> delete_all_snapshots(VolumeId volume_id);
 
  private:
   void save_list(VolumeId volume_id, proto::SnapshotList list);

@@ -142,6 +142,8 @@ proto::SnapshotList list_finished_snapshots(const PartitionTables& tables,
   *list.mutable_schedule() = stored_list.schedule();
   for (const proto::SnapshotRecord& record : stored_list.snapshots()) {
     if (record.state() == proto::SnapshotRecord::LISTED) *list.add_snapshots() = record;
+    if (record.state() < proto::SnapshotRecord::LISTED)
+      list.set_unfinished_count(list.unfinished_count() + 1);
   }
   return list;
 }

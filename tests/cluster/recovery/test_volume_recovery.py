@@ -180,6 +180,59 @@ def test_undone_conversion_changes_no_snapshot_of_the_enclosing_volume(start_clu
     check_snapshots_and_mirrors(cluster)
 
 
+def undo_conversion_with_held_snapshot(start_cluster):
+    """Only the snapshot has /shows/tundra/shot/frame. Partition 0 keeps its part of the volume."""
+    cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
+    for path, partition_id in [("/shows", 1), ("/shows/tundra", 1), ("/shows/tundra/shot", 0)]:
+        create_directory_in_partition(cluster, path, partition_id)
+    cluster.run_command("put", "-", "/shows/tundra/shot/frame", input="before")
+
+    def convert_directory():
+        cluster.run_command("volume", "create", "--existing", "/shows/tundra")
+        cluster.run_command("snapshot", "create", "/shows/tundra", "monday")
+        cluster.run_command("snapshot", "hold", "/shows/tundra", "monday", "editor")
+        cluster.run_command("rm", "/shows/tundra/shot/frame")
+
+    lose_changes_of_partition(cluster, 1, convert_directory)
+    cluster.run_command("backfill", "wait")
+    return cluster
+
+
+def test_undone_conversion_keeps_the_snapshots_of_its_volume(start_cluster):
+    cluster = undo_conversion_with_held_snapshot(start_cluster)
+    snapshot_path = "/shows/tundra/shot/.snapshots/monday/frame"
+    assert read_file(cluster, snapshot_path) == b"before"
+    assert list_volume_paths(cluster) == ["/", "/shows/tundra"]
+    assert "busy" in cluster.run_command("snapshot", "create", "/", "tuesday", check=False).stderr
+
+    cluster.run_command("volume", "create", "--existing", "/shows/tundra")
+    assert read_file(cluster, snapshot_path) == b"before"
+    cluster.run_command("snapshot", "release", "/shows/tundra", "monday", "editor")
+    cluster.run_command("snapshot", "delete", "/shows/tundra", "monday")
+    check_snapshots_and_mirrors(cluster)
+
+
+def test_repair_deletes_the_snapshots_of_a_volume_without_inodes(start_cluster):
+    cluster = undo_conversion_with_held_snapshot(start_cluster)
+    cluster.run_command("rm", "-r", "/shows/tundra/shot")
+    outputs = []
+
+    def try_repair_namespace():
+        result = cluster.run_command("admin", "recover", 1, "--yes", check=False)
+        outputs.append(result.stdout + result.stderr)
+        return result.returncode == 0
+
+    wait_until(try_repair_namespace)
+    assert list_volume_paths(cluster) == ["/"]
+    # The new volume has the id of the undone one.
+    cluster.run_command("volume", "create", "--existing", "/shows/tundra")
+    assert cluster.get_report("snapshot", "list", "/shows/tundra")["snapshots"] == []
+    wait_until(
+        lambda: cluster.get_report("volume", "usage", "/shows/tundra")["preserved_bytes"] == 0)
+    assert 'Deleting the snapshot "monday" with 1 holders' in "".join(outputs)
+    check_snapshots_and_mirrors(cluster)
+
+
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="orphan-of-lost-volume")
 def test_orphan_is_in_the_snapshots_of_the_root_volume_before_version_3(start_cluster):
     cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2],

@@ -1,9 +1,11 @@
+#include "admin/recovery/link_count_repair.h"
 #include "admin/upgrade.h"
 #include "client/copy/cluster_destination.h"
 #include "client/snapshots/snapshot_restore.h"
 #include "client/snapshots/snapshots.h"
 #include "client/tree/tree_removal.h"
 #include "io/runtime/concurrent_loop.h"
+#include "protocol/repair_methods.h"
 #include "simulation/volumes/volume_fixture.h"
 
 namespace quorumfs {
