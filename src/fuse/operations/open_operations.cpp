@@ -383,7 +383,9 @@ KernelRequest::Handler handle_flush(KernelRequest& request, fuse_ino_t, fuse_fil
   if (open_file.process_session_id ||
       open_file.node->lock_owners.contains({file.lock_owner, false}))
     co_await open_file.node->mapping.accesses.wait_for_answered_writes();
-  Result<void> result = co_await flush_open_file(context, file.fh);
+  // After an early reply to a dying caller, the kernel can have released the handle meanwhile.
+  Result<void> result;
+  if (context.open_files.contains(file.fh)) result = co_await flush_open_file(context, file.fh);
   co_await release_owner_locks(context, *open_file.node, file.lock_owner, false);
   QFS_CO_RETURN_IF_ERROR(std::move(result));
   co_return request.reply_success();

@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import signal
 import socket
 import struct
 import subprocess
@@ -16,7 +17,7 @@ import pytest
 from history_checker import system_calls
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import add_mount, join_processes, open_descriptor, start_process
+from mount_support import FORK_CONTEXT, add_mount, join_processes, open_descriptor, start_process
 from test_blocked_writes import MAX_WRITE_SECONDS
 from test_cut_off_mounts import SETTINGS, read_kernel_size
 from test_lost_locks import start_cluster_with_two_partitions
@@ -54,6 +55,35 @@ def test_stores_and_reads_of_a_mapping_outlast_an_outage(start_cluster):
         close.result(60)
         assert read.exception(60).errno == errno.EIO
         os.close(readers[0])
+    assert path.read_bytes() == b"new"
+
+
+def test_hard_mount_survives_the_kill_of_a_process_with_uncommitted_pages(start_cluster):
+    """The process's last FLUSH is answered early, so its RELEASE waits for the same page write."""
+    def store_to_mapping():
+        with map_file(root / "file") as (descriptor, mapping):
+            mapping[:] = b"new"
+            is_stored.set()
+            wait_until(lambda: is_paused.value and read_kernel_size(descriptor) > 3)
+            os.kill(os.getpid(), signal.SIGKILL)
+
+    # The longer lease keeps the page dirty until the outage.
+    cluster = start_cluster(node_count=NODE_COUNT, settings=SETTINGS, arguments=["--partitions", 1])
+    (path := cluster.mounts[0] / "file").write_bytes(b"old")
+    is_stored, is_paused = FORK_CONTEXT.Event(), FORK_CONTEXT.RawValue("b")
+    with add_mount(cluster, "-o", "hard") as (root, _):
+        process = start_process(store_to_mapping)
+        assert is_stored.wait(60)
+        cluster.pause_nodes(range(NODE_COUNT))
+        try:
+            is_paused.value = True
+            process.join(60)
+            # The kernel sends the RELEASE in the background.
+            time.sleep(0.5)
+        finally:
+            cluster.resume_nodes(range(NODE_COUNT))
+        assert process.exitcode == -signal.SIGKILL
+        wait_until(lambda: (root / "file").read_bytes() == b"new")
     assert path.read_bytes() == b"new"
 
 
