@@ -70,6 +70,13 @@ Task<Result<proto::MutationResponse>> MetadataSession::send_attempt(proto::Mutat
   while (true) {
     QFS_CO_RETURN_IF_ERROR(
         co_await wait_until_settled(partition_id, std::min(deadline, options.send_deadline)));
+    // A restored or recovered partition refuses the epochs of all maps that pass this check.
+    if (const Epoch start_epoch = request.session().epoch();
+        start_epoch != 0 && start_epoch < cluster_view_.get_map()->rollback_epoch()) {
+      co_return make_error(ErrorCode::kAborted,
+                           "a restore or recovery has begun since this operation's epoch {}",
+                           start_epoch);
+    }
     const Epoch epoch = cluster_view_.get_map()->epoch();
     Result<proto::MutationResponse> result =
         co_await send_sequence(partition_id, request, deadline, options);

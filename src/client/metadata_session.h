@@ -30,7 +30,7 @@ class MetadataSession {
   MetadataSession(Runtime& runtime, GroupClient& group_client, ClusterView& cluster_view,
                   bool waits_for_settlement);
 
-  // Sets the session header of `request`.
+  // Sets the session header of `request`. If that has an epoch, a later rollback gives kAborted.
   // Errors: the operation's; kUnavailable and kOverloaded (never applied); kOutcomeUnknown.
   Task<Result<proto::MutationResponse>> send_mutation(proto::MutationRequest request,
                                                       Deadline deadline,

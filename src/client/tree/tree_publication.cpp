@@ -129,6 +129,7 @@ Task<Result<PublicationReport>> publish_tree(Client& client, TreeWalk& walk, std
 Task<Result<void>> unpublish_tree(Client& client, TreeWalk& walk, std::string path) {
   QFS_CO_RETURN_IF_ERROR(client.get_cluster_view().check_feature(kPublishedTreeFeature));
   const RollbackDetector rollbacks(client);
+  const Epoch start_epoch = client.get_cluster_view().get_map()->epoch();
   QFS_CO_ASSIGN_OR_RETURN(const EntryLocation entry, co_await resolve_parent(client, path));
   QFS_CO_ASSIGN_OR_RETURN(
       const FileAttributes top,
@@ -147,8 +148,8 @@ Task<Result<void>> unpublish_tree(Client& client, TreeWalk& walk, std::string pa
       add_path_to_error(path, co_await rename_for_removal(client, entry, inode_id)));
   path.replace(path.rfind(entry.name), std::string::npos, name);
   const VisitedEntry visited{nullptr, entry.directory_id, {name, inode_id, S_IFDIR}, path};
-  QFS_CO_RETURN_IF_ERROR(
-      walk.get_result(co_await remove_tree(client, walk, visited, PublishedTrees::kRemove)));
+  QFS_CO_RETURN_IF_ERROR(walk.get_result(
+      co_await remove_tree(client, walk, visited, PublishedTrees::kRemove, start_epoch)));
   co_return co_await rollbacks.check_no_rollback();
 }
 

@@ -74,15 +74,20 @@ Task<Result<EntryList>> read_removal_page(Client& client, proto::ReadDirectoryRe
 }
 
 // Sets `is_removing` if the directory or its parent is published. Errors: kFileGone.
-Task<Result<void>> start_published_removal(Client& client, VisitedEntry& directory) {
+Task<Result<void>> start_published_removal(Client& client, VisitedEntry& directory,
+                                           Epoch start_epoch) {
   const FileHandle handle{directory.entry.inode_id, 0};
   if (directory.parent == nullptr || !directory.parent->is_published) {
     QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
                             co_await client.get_attributes(handle));
     if (!attributes.is_immutable) co_return {};
   }
-  const AttributeChanges changes{.sets_removing = true};
-  QFS_CO_RETURN_IF_ERROR(co_await client.set_attributes(handle, changes));
+  proto::MutationRequest request;
+  request.mutable_set_attributes()->set_inode_id(handle.inode_id);
+  request.mutable_set_attributes()->set_sets_removing(true);
+  // The flag is permanent, and a restore can return the directory to its published path.
+  request.mutable_session()->set_epoch(start_epoch);
+  QFS_CO_RETURN_IF_ERROR(co_await client.apply_mutation(std::move(request)));
   directory.is_published = true;
   co_return {};
 }
@@ -122,7 +127,7 @@ Task<Result<void>> remove_directory_entries(
 }
 
 Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited,
-                               PublishedTrees published_trees) {
+                               PublishedTrees published_trees, Epoch start_epoch) {
   if (visited.entry.is_volume_root) {
     co_return make_error(ErrorCode::kBusy, "{} is a volume; use `quorumfs volume delete`",
                          visited.path);
@@ -130,14 +135,14 @@ Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visi
   Result<void> result;
   if (S_ISDIR(visited.entry.file_type)) {
     if (published_trees == PublishedTrees::kRemove) {
-      const Result<void> started = co_await start_published_removal(client, visited);
+      const Result<void> started = co_await start_published_removal(client, visited, start_epoch);
       if (has_error(started, ErrorCode::kFileGone))
         co_return co_await remove_dangling_entry(client, visited);
       QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, started));
     }
     QFS_CO_RETURN_IF_ERROR(
         co_await remove_directory_entries(client, walk, visited, [&](const VisitedEntry& child) {
-          return remove_tree(client, walk, child, published_trees);
+          return remove_tree(client, walk, child, published_trees, start_epoch);
         }));
     QFS_CO_ASSIGN_OR_RETURN(const bool has_moved, co_await has_moved_directory(client, visited));
     if (has_moved) co_return Result<void>{};

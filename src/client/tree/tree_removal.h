@@ -15,8 +15,11 @@ Task<Result<void>> remove_directory_entries(
 
 enum class PublishedTrees { kRefuse, kRemove };
 
+// Unless `start_epoch` is 0, a published directory gives kAborted after a restore or recovery that
+// follows this epoch.
 Task<Result<void>> remove_tree(Client& client, TreeWalk& walk, VisitedEntry visited,
-                               PublishedTrees published_trees = PublishedTrees::kRefuse);
+                               PublishedTrees published_trees = PublishedTrees::kRefuse,
+                               Epoch start_epoch = 0);
 
 // Does not follow a final symlink. Errors: kIsDirectory without `is_recursive`.
 Task<Result<void>> remove_path(Client& client, TreeWalk& walk, std::string path, bool is_recursive);

@@ -118,6 +118,7 @@ Task<Result<void>> set_volume_limits(Client& client, std::string path, std::opti
 }
 
 Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* walk) {
+  const Epoch start_epoch = client.get_cluster_view().get_map()->epoch();
   QFS_CO_ASSIGN_OR_RETURN(VolumeId volume_id, co_await resolve_volume(client, path));
   if (volume_id == kRootVolumeId) {
     co_return make_error(ErrorCode::kBusy, "the root volume cannot be deleted");
@@ -141,7 +142,7 @@ Task<Result<void>> delete_volume(Client& client, std::string path, TreeWalk* wal
     const VisitedEntry directory{
         nullptr, entry.directory_id, {entry.name, volume_id, S_IFDIR}, path};
     const auto remove_child = [&](const VisitedEntry& child) {
-      return remove_tree(client, *walk, child, PublishedTrees::kRemove);
+      return remove_tree(client, *walk, child, PublishedTrees::kRemove, start_epoch);
     };
     QFS_CO_RETURN_IF_ERROR(walk->get_result(
         co_await remove_directory_entries(client, *walk, directory, remove_child)));
