@@ -99,7 +99,7 @@ def assert_files_equal(cluster, files):
 @contextlib.contextmanager
 def run_node(config_path):
     """Run `quorumfs node` meanwhile. It must stop cleanly on two signals."""
-    with subprocess.Popen([BINARY, "node", "--config", config_path]) as process:
+    with subprocess.Popen([BINARY, "node", f"--config={config_path}"]) as process:
         try:
             yield process
         finally:

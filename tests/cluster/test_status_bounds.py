@@ -11,6 +11,10 @@ from administration import write_file
 from local_cluster import wait_until
 from test_monitoring import read_figures, render_page, run_dashboard, wait_for_state
 
+# A late stripe that is written again leaves garbage, which adds to the bytes of the nodes,
+# and makes `gc run` move data to an unsealed segment.
+SETTINGS = {"experiment.use_hedged_writes": False, "client.write_timeout_ms": 60_000}
+
 
 def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
@@ -41,7 +45,7 @@ def kill_two_nodes_with_data(cluster, directory, is_sealed=True):
 def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
         start_cluster, tmp_path, state, dead_timeout_ms):
     cluster = start_cluster(node_count=14, mount_count=0,
-                            settings={"controller.dead_timeout_ms": dead_timeout_ms})
+                            settings=SETTINGS | {"controller.dead_timeout_ms": dead_timeout_ms})
     lost_bytes = kill_two_nodes_with_data(cluster, tmp_path)
     kill_time = time.monotonic()
     wait_until(lambda: [node["state"] for node in cluster.get_report("status")["nodes"]]
@@ -62,7 +66,7 @@ def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
 @pytest.mark.parametrize("kind", ["repair", "debt"])
 def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster, tmp_path, kind):
     cluster = start_cluster(node_count=14, mount_count=0,
-                            settings={"controller.down_timeout_ms": 200_000})
+                            settings=SETTINGS | {"controller.down_timeout_ms": 200_000})
     lost_bytes = kill_two_nodes_with_data(cluster, tmp_path, is_sealed=kind == "repair")
 
     with run_dashboard(cluster) as (url, _):
@@ -78,7 +82,7 @@ def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster
 
 def test_unreadable_data_on_dead_nodes_is_reported(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1],
-                            settings={"controller.dead_timeout_ms": 5_000})
+                            settings=SETTINGS | {"controller.dead_timeout_ms": 5_000})
     (tmp_path / "input").write_bytes(os.urandom(30 << 20))
     cluster.run_command("put", tmp_path / "input", "/file")
     cluster.run_command("gc", "run")

@@ -17,6 +17,7 @@ from library_support import quorumfs
 from local_cluster import BINARY, LocalCluster, kill_process, run_quorumfs, wait_until
 
 MAX_VERSION = 3
+START_DELAY_SECONDS = 2
 OLD_CLIENT = {"client.max_feature_version": 1}
 FINALIZE = ["admin", "upgrade", "finalize", "--yes"]
 
@@ -81,9 +82,10 @@ def run_steps_during_nights(cluster, client_version, steps):
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                               text=True) as night:
             assert night.stdout.readline() == "ready\n"
-            start_time = time.time() + 0.2
+            # The benchmark refuses a start time that has passed when it reads it.
+            start_time = time.time() + START_DELAY_SECONDS
             print(start_time, file=night.stdin, flush=True)
-            time.sleep(0.5)
+            time.sleep(START_DELAY_SECONDS + 0.3)
             while not are_steps_finished and time.time() < start_time + 8:
                 are_steps_finished = next(steps, True)
             night.communicate(timeout=120)

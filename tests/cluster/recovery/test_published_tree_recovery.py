@@ -28,7 +28,9 @@ def test_published_tree_with_a_lost_directory_can_be_unpublished(cluster):  # no
 
 
 def test_publication_across_a_restore_fails(start_cluster, tmp_path):
-    small_cluster = start_cluster(node_count=14, mount_count=0)
+    # The request in progress must outlast the pause of the publication.
+    small_cluster = start_cluster(node_count=14, mount_count=0,
+                                  settings={"client.operation_timeout_ms": 60_000})
     client = quorumfs.FileSystem(small_cluster.config_path)
     client.makedirs("/tool" + "/d" * 40)
     small_cluster.run_command("admin", "backup", tmp_path / "backup")
@@ -46,5 +48,8 @@ def test_publication_across_a_restore_fails(start_cluster, tmp_path):
             publication.send_signal(signal.SIGCONT)
         error_text = publication.communicate()[1]
     assert publication.returncode == 1, error_text
+    # The restore has discarded the result of a request that the publication has to repeat.
+    is_outcome_unknown = "outcome_unknown" in error_text and "session_expired" in error_text
+    assert "was restored or recovered" in error_text or is_outcome_unknown, error_text
     small_cluster.run_command("publish", "--yes", "/tool")
     check_snapshots_and_mirrors(small_cluster)

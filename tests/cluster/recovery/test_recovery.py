@@ -298,7 +298,9 @@ def test_recovery_from_a_lagging_replica_keeps_the_files_of_other_partitions(sta
             adopted_segment_ids.add(segment_id)
     erase_nodes(cluster, lost_indexes)
 
-    with run_node(cluster.directory / f"config/node.{lagging_index}.toml"):
+    with run_node(cluster.directory / f"config/node.{lagging_index}.toml") as node:
+        # Otherwise `cluster up` starts a second process, which finds the directory locked.
+        (cluster.directory / f"run/node.{lagging_index}.pid").write_text(f"{node.pid}\n")
         for group in ["controller", 0, 1, 2, 3]:
             wait_until(lambda: cluster.run_command(
                 "admin", "recover", group, "--yes", check=False).returncode == 0)

@@ -1,0 +1,26 @@
+# Three cluster tests failed on loaded processors
+
+Found by a model that ran the cluster tests with 12 workers on 7 CPUs. The product was right in each case.
+
+| Test | Symptom | Cause | Fix |
+|---|---|---|---|
+| `test_recovery_from_a_lagging_replica…` | `cluster up`: `directory … is locked by another node` | The test had started that node without a pid file, so `cluster up` started a second process. It restarts such a process for 2 s, so the test passed only if the cluster was ready by then | The test writes the pid file |
+| `test_downgrade_upgrade_and_finalization…` | `the start time … passed 0.1 s before the setup ended` | The benchmark had 0.2 s to read its start time | It has 2 s. The steps keep their times relative to the start |
+| `test_failure_that_the_controller_has_not_seen…` | 8.45 MiB of debt instead of 6 | `put` wrote late stripes to a second segment. The nodes hold both copies, and the debt equalled their bytes | The file is stored without hedged writes, and with a write timeout of 60 s |
+
+A pause of three nodes for 1.2 s during `put` reproduces the third. It also failed the other tests of `test_status_bounds.py` that store 30 MiB: `gc run` moved data to an unsealed segment, which counts as debt and not as repair.
+All five cases pass with that pause now. No assertion has changed.
+
+## Failed attempts
+
+- Comparing the dashboard's figure with the nodes' bytes does not help the cases with sealed data.
+- A longer write timeout alone left 2 of 5 cases failing, because a hedge does not wait for it.
+
+## Found by reading
+
+- `test_publication_across_a_restore_fails` accepted any error, such as a timeout during its pause. It now requires the error of the rollback, or an expired session. It fails on 0.6.0, and passes with 12 s added to its pause.
+- Two tests skip if their set-up misses its race, and CI counted a skip as a failure. `conftest.py` now lists those two reasons. Neither skip was observed.
+
+## Cost
+
+The upgrade test takes 1.8 s longer for each of its benchmark runs.
