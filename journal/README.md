@@ -193,6 +193,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Commands exited with 0, or aborted, when their output failed](bugs/cli-output-errors.md)
 - [Writes failed while a client could not use its leader](bugs/client-cut-off-from-leader.md)
 - [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
+- [Three cluster tests failed on loaded processors](bugs/cluster-tests-fail-under-load.md)
 - [A new leader read the inodes of all open files before any write](bugs/cold-watches-block-leader.md)
 - [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
 - [A cluster that 0.6.0 had filled stayed full](bugs/compaction-without-reserve.md)
@@ -244,6 +245,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A client's first write is refused if it cannot reach two other leaders](bugs/first-write-misses-relay.md)
 - [Fixes and smaller changes by release, with their costs](bugs/fixes-by-release.md)
 - [A recursive change of a flag succeeded without a part of its tree](bugs/flag-skips-renamed-directory.md)
+- [A hard mount crashed after the kill of a process with uncommitted pages](bugs/flush-of-released-handle.md)
 - [A data disk of another cluster replaced genuine fragments](bugs/foreign-data-disk.md)
 - [The child of a `fork()` hung in its first connection](bugs/fork-deadlock.md)
 - [After a failover, the former gateway applied its old changes](bugs/former-gateway-applied-old-changes.md)
@@ -471,6 +473,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`admin restore` filled the metadata disks](bugs/restore-without-space.md)
 - [`snapshot restore --resume` overwrote a tree that was not its partial copy](bugs/resume-overwrote-another-tree.md)
 - [Nodes that returned after their repair stayed empty](bugs/returned-nodes-stay-empty.md)
+- [A snapshot that was taken during a repair showed later writes](bugs/reversal-beside-unfinished-snapshot.md)
 - [The rollback of a node's memory could drop a leased append](bugs/revived-fence-token.md)
 - [`credential revoke` never succeeded while a node's first disk had failed](bugs/revocation-with-failed-disk.md)
 - [A revoked mount forgot its unlocks](bugs/revoked-mount-forgot-unlocks.md)
@@ -566,11 +569,14 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Two mounts' renames of one source both succeeded](bugs/two-renames-both-succeed.md)
 - [Segment checks take a busy leader's processor, and writes are refused at 90% load](bugs/unbatched-segment-probes.md)
 - [A replica copy restarts, and one query could stall a partition](bugs/unbounded-replica-work.md)
+- [A directory kept its new volume after a recovery had undone its move](bugs/undone-move-keeps-volume.md)
+- [The snapshots of an undone volume could be neither read nor deleted](bugs/undone-volume-kept-snapshots.md)
 - [Leader changes stopped the compaction of a full cluster](bugs/unfinished-deletions.md)
 - [A second restore released the first one's hold, and a failed sync left a false backup](bugs/unfinished-restores-and-backups.md)
 - [A test expected `ESTALE` for a commit that a restore had overtaken](bugs/unknown-append-across-restore.md)
 - [An unlock during a page write discarded later stores](bugs/unlock-during-page-write.md)
 - [A failed unlock was applied, and a successful one was not](bugs/unlock-results.md)
+- [`unpublish` damaged the tree that a restore had returned](bugs/unpublish-damaged-restored-tree.md)
 - [`unpublish` made a volume unreachable](bugs/unpublish-hid-a-volume.md)
 - [`unpublish` left an empty listing for a process that had entered before `publish`](bugs/unpublished-empty-listing.md)
 - [A new node that accepted no connections stopped the replacement of voters](bugs/unreachable-node-blocks-voter-repair.md)
