@@ -24,9 +24,14 @@ class TreeCheck {
     if (!S_ISDIR(visited.entry.file_type)) co_return co_await check_file(visited);
     ++report_.directory_count;
     const DirectoryReader reader(visited.entry.inode_id, /*include_attributes=*/true);
-    co_return co_await visit_unmoved_entries(
-        client_, walk_, visited, [this](const VisitedEntry& child) { return check_entry(child); },
-        make_page_reader(client_, visited.path, reader));
+    // A directory that has moved can still be in the tree, so it is not skipped.
+    const auto check_child = [&](const DirectoryEntry& entry) {
+      return check_entry(
+          {&visited, visited.entry.inode_id, entry, join_path(visited.path, entry.name)});
+    };
+    const Result<void> result =
+        co_await walk_.visit_entries(make_page_reader(client_, visited.path, reader), check_child);
+    co_return co_await ignore_error_if_removed(client_, visited, result);
   }
 
   Result<void> check_no_shared_links() const {
