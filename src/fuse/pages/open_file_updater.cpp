@@ -66,6 +66,8 @@ struct OpenFileUpdater::FileState {
   // The last update dropped only notified ranges, so the pages can be older than `attributes`.
   bool is_partially_updated = false;
   WatchLease lease;
+  // `lease.heartbeat_time` at the start of the running update, whose end renews the lease.
+  TimePoint pending_renewal_time;
   WaitQueue progressed;
 };
 
@@ -317,7 +319,7 @@ Task<void> OpenFileUpdater::wait_for_update(std::shared_ptr<FileState> file,
                                context_.get_time() + timeout);
     if (const RangeSet pages = change.get_remaining_pages(); !pages.empty()) {
       node->mapping.accesses.record_outdated_pages(pages);
-      file->lease.renewal_time = {};
+      file->lease.renewal_time = file->pending_renewal_time = {};
     }
     break;
   }
@@ -369,13 +371,17 @@ Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
     }
     const uint64_t change_count = file->change_count;
     const RangeSet changed_ranges = std::exchange(file->changed_ranges, {});
+    WatchLease& lease = file->lease;
+    file->pending_renewal_time = lease.heartbeat_time;
     if (is_transient_failure(co_await update_kernel(*file, changed_ranges))) {
       file->changed_ranges.add(changed_ranges);
       co_await runtime.sleep_for(runtime.add_jitter(kRetryDelay));
       continue;
     }
     file->applied_count = change_count;
-    file->lease.is_updating = change_count != file->change_count;
+    lease.is_updating = change_count != file->change_count;
+    lease.renewal_time = std::max(
+        lease.renewal_time, lease.is_updating ? file->pending_renewal_time : lease.heartbeat_time);
     file->progressed.notify_all();
   }
 }

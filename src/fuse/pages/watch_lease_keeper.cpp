@@ -270,14 +270,15 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   if (response->watch_timeout_ms() != 0)
     partition.watch_timeout = response->watch_timeout_ms() * 1ms;
   update_leases(partition);
-  // The timeout of a change that the leader has already notified can end at any time.
-  if (!response->status().changes().empty()) co_return;
   for (const fuse_ino_t node_id : context_.writable_mapping_node_ids) {
     const auto found = partition.leases.find(context_.nodes.get_node(node_id)->handle);
     if (found == partition.leases.end()) continue;
     WatchLease& lease = *found->second;
-    if (lease.registration_id == registration_id && !lease.is_updating)
-      lease.renewal_time = send_time;
+    if (lease.registration_id != registration_id) continue;
+    lease.heartbeat_time = send_time;
+    // The timeout of a change that the leader has already notified can end at any time. The
+    // SessionSet has started the updates for the response's changes.
+    if (!lease.is_updating) lease.renewal_time = send_time;
   }
 }
 

@@ -20,6 +20,9 @@ struct WatchLease {
   uint64_t registration_id = 0;
   // The kernel's pages lack no change that was acknowledged up to one watch timeout after this.
   TimePoint renewal_time;
+  // The start of the last heartbeat that confirmed the watch. The mount knows of all changes that
+  // were notified before it, so it becomes `renewal_time` once the kernel has those.
+  TimePoint heartbeat_time;
   // The kernel may lack a change that this mount knows of.
   bool is_updating = false;
   // The kernel's size can be inflated, and page reads are suspended.
