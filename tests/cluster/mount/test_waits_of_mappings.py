@@ -1,8 +1,10 @@
 """How long the calls on a mapping wait during an outage of the whole cluster, without `hard`."""
 
 import contextlib
+import errno
 import mmap
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
@@ -11,6 +13,7 @@ from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from mount_support import FORK_CONTEXT, join_processes, start_process
 from test_cut_off_mounts import read_kernel_size
+from test_kernel_cache_limits import get_errno
 from test_lost_locks import PARTITION_MASK
 from test_page_writes import map_file, pytestmark  # noqa: F401
 
@@ -62,12 +65,19 @@ def test_page_writes_of_many_partitions_fail_in_time(start_cluster):
         descriptors = [stack.enter_context(store_to_file(path)) for path in paths]
         executor = stack.enter_context(ThreadPoolExecutor(PARTITION_COUNT))
         cluster.pause_nodes(range(NODE_COUNT))
+        outage_time_ns = time.time_ns()
         try:
-            calls = [executor.submit(os.fsync, descriptor) for descriptor in descriptors]
+            calls = [executor.submit(get_errno, os.fsync, descriptor) for descriptor in descriptors]
             late_calls = wait(calls, MAX_FAILURE_SECONDS).not_done
             assert not wait(calls, MAX_LATE_FAILURE_SECONDS - MAX_FAILURE_SECONDS).not_done
         finally:
             cluster.resume_nodes(range(NODE_COUNT))
+    for path, call in zip(paths, calls):
+        if call.result() != errno.EIO:
+            # Only a file whose pages were all written before the outage needs no leader.
+            assert call.result() == 0
+            assert path.stat().st_mtime_ns < outage_time_ns
+            assert path.read_bytes().count(b"x") == FILE_LENGTH
     check_known_issue(not late_calls, f"{len(late_calls)} calls exceeded {MAX_FAILURE_SECONDS} s")
 
 
