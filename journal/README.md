@@ -208,6 +208,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`copy_file_range` dropped stores to the rest of a page](bugs/copy-drops-stores.md)
 - [A recursive copy overwrote a directory that nobody had named](bugs/copy-followed-directory-symlink.md)
 - [A recursive copy into its own source never ended](bugs/copy-into-source.md)
+- [`shutil.copyfile` fails for a partly mapped file](bugs/copy-of-mapped-file.md)
 - [`restore-path` succeeded across a restore](bugs/copy-succeeded-across-restore.md)
 - [`mkdir` gave `ESTALE` for a moved directory](bugs/creation-at-moved-directory-estale.md)
 - [A truncating creation gave `ESTALE` beside removals of its name](bugs/creation-beside-removals.md)
@@ -229,6 +230,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Restores took an empty path as the root](bugs/empty-path-meant-root.md)
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
 - [With `attribute_timeout_ms`, changes by path gave `ESTALE` beside replacements](bugs/estale-with-cached-entries.md)
+- [`AT_EMPTY_PATH` with a path gives `ESTALE` beside replacements](bugs/estale-with-empty-path-flag.md)
 - [One short pause stalled a mount with many open files](bugs/expiry-of-many-watches.md)
 - [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
 - [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
@@ -302,6 +304,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A rename that timed out applied later](bugs/late-rename.md)
 - [A killed holder's write through another client replaces the next holder's](bugs/late-write-of-killed-holder.md)
 - [A write that timed out applied after a truncation](bugs/late-write.md)
+- [A change of leader discarded the stores to a page that another mount kept writing](bugs/leader-change-discards-stores.md)
 - [Frequent changes of leader kept the lock of a dead mount](bugs/leader-changes-keep-locks.md)
 - [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
 - [Appends to leased files got `outcome_unknown`](bugs/leased-append-unknown.md)
@@ -315,6 +318,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`link` of a live file gave `ENOENT`](bugs/link-of-live-file-enoent.md)
 - [`link` of a write-once file gave `ENOENT` while it was rendered again](bugs/link-of-rewritten-frame.md)
 - [A `link` into the mount's root took 2 s without a fault](bugs/link-waits-for-its-own-lock.md)
+- [A link by descriptor into the root is checked against the old mode](bugs/link-with-old-mode.md)
 - [A listing through an NFS server omitted files during a cleanup](bugs/listing-offsets.md)
 - [A listing brought back a file that the same mount had deleted](bugs/listing-restores-deleted-file.md)
 - [Jobs wrote to the local directory under the mount point](bugs/local-directory-at-boot.md)
@@ -398,6 +402,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
 - [`prune-backups` deleted files that a restore needs](bugs/pruning-deletes-needed-backups.md)
+- [`publish` skipped the link check below a renamed directory](bugs/publish-skipped-link-check.md)
 - [Published trees after a recovery, a conversion or an early entry](bugs/published-tree-after-changes.md)
 - [`put` made a private file readable by everyone](bugs/put-discarded-permissions.md)
 - [A failed `put` deleted another client's file, or left its own unreported](bugs/put-failure.md)
