@@ -7,6 +7,7 @@
 | `test_concurrent_truncating_opens_succeed_on_slow_disks` | 1 to 3 of 200 opens gave `outcome_unknown`, in 3 of 12 runs on a busy disk | An open leaves the queue just before its deadline, and its commit is slow | That result is part of `contended-truncating-opens`. Any third errno still fails the test |
 | `test_cut_off_mount_sends_no_zeros_beside_lookups` | Zeros in 6 of 20 runs | [An open race](sendfile-of-appended-page.md#after-a-short-network-fault) | It is expected to fail |
 | `test_hard_mount_keeps_pages_whose_writeback_a_dying_process_started` | The mount crashed once | [A bug](flush-of-released-handle.md) | The product is fixed |
+| The users of the fixture `written_path` | A background writer got `EIO`, in 9 of 25 runs of one test | 8 processes overwrite one byte, and the inode's lock is not fair. Their median call took 0.13 s, and the slowest 1.8 s, so the mount refused it, as `queued-appends` says | The fixture accepts that refusal, and checks the mount's log for any other |
 | The users of `start_cluster_with_two_partitions` | By reading only | It required two directories to get different partitions. Each attempt advances the leader's counter, and a new leader starts at a random value | It chooses among four directories |
 
 ## Failures that needed no change

@@ -36,13 +36,24 @@ def remote(shared_directories):
         yield descriptor
 
 
+def overwrite_first_byte(descriptor):
+    """The inode's lock is not fair, and a write that has waited for it too long is refused."""
+    try:
+        os.pwrite(descriptor, b"x", 0)
+    except OSError as error:
+        assert error.errno == errno.EIO
+
+
 @pytest.fixture(params=["writeback", "rw"])
 def written_path(request, shared_cluster, shared_directories, remote):
     """The file on a mount whose processes keep overwriting its first byte."""
     with mount_directory(shared_cluster, shared_directories[0], request.param) as directory, \
             open_descriptor(directory / "file", os.O_WRONLY) as descriptor, \
-            repeat_in_background(lambda: os.pwrite(descriptor, b"x", 0), 8):
+            repeat_in_background(lambda: overwrite_first_byte(descriptor), 8):
         yield directory / "file"
+    log = (shared_cluster.directory / "log" / f"{directory.parent.name}.log").read_text()
+    assert all("wait for this file in the kernel" in line
+               for line in log.splitlines() if "a write failed: inode=" in line)
 
 
 def test_copy_after_open_has_the_appends_of_another_mount(written_path, remote):
