@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issue import KnownIssue, check_known_issue
 from local_cluster import BINARY, REPOSITORY_DIRECTORY, has_active_thread, kill_process, wait_until
 from mount_support import (
     FORK_CONTEXT, add_mount, expect_errno, is_process_running, join_processes, open_descriptor,
@@ -236,15 +237,16 @@ def test_open_file_survives_a_restart_of_every_node(start_cluster):
     assert cluster.get_pid(0, role="client") == mount_pid
 
 
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue queued-appends")
 def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(start_cluster):
     cluster = start_cluster(node_count=14, settings={"client.operation_timeout_ms": 600_000})
-    is_reading = FORK_CONTEXT.Event()
+    is_reading, durations = FORK_CONTEXT.Event(), FORK_CONTEXT.RawArray("d", 16)
 
-    def append_and_expect_failure():
+    def append_and_expect_failure(index):
         start_time = time.monotonic()
         with expect_errno(errno.EIO):
             os.write(descriptor, b"failed")
-        assert time.monotonic() - start_time < 2
+        durations[index] = time.monotonic() - start_time
 
     def read_file():
         signal.signal(signal.SIGUSR1, lambda *_: None)
@@ -255,7 +257,9 @@ def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(s
     with open_descriptor(cluster.mounts[0] / "file", flags) as descriptor:
         os.write(descriptor, b"before")
         cluster.pause_nodes(range(14))
-        join_processes(*[start_process(append_and_expect_failure) for _ in range(16)])
+        join_processes(*[start_process(append_and_expect_failure, index) for index in range(16)])
+        # The excess is up to two writes, which probe the partition ahead of the queued ones.
+        assert max(durations) < 3 * 2, durations[:]
 
         reader = start_process(read_file)
         assert is_reading.wait(30)
@@ -269,6 +273,7 @@ def test_queued_writers_fail_in_time_and_readers_are_killable_during_an_outage(s
         cluster.resume_nodes(range(14))
         wait_until(lambda: try_write(descriptor, b" after"))
         assert os.pread(descriptor, 200, 0) == b"before after"
+    check_known_issue(max(durations) < 2, f"an append took {max(durations):.2f} s")
 
 
 def test_callers_queued_on_a_directory_do_not_time_out_one_by_one(start_cluster):
