@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include "client/immutable/writer_registry.h"
 #include "client/transient_error.h"
@@ -19,6 +20,8 @@ constexpr Duration kUninterruptedPollInterval = 1s;
 constexpr Duration kMinTimeoutDuration = 3s;
 constexpr Duration kDirectoryProbeTimeout = 500ms;
 constexpr Duration kQueuedLookupTimeout = 1s;
+// With the timeout of a mutation, it is the 20 s after which libsmbclient abandons a request.
+constexpr Duration kSambaStallTimeout = 10s;
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -92,6 +95,30 @@ bool starts_repeatable_change(const MountContext& context) {
   }
 }
 
+bool needs_gateway_check(const MountContext& context) {
+  if (!context.options.is_hard) return false;
+  if (starts_repeatable_change(context)) return true;
+  // An SMB client does not repeat a refused change, so any change of smbd can be refused.
+  const uint32_t opcode = context.session.get_request_header().opcode;
+  return !context.nfs_gateway.has_isolation_monitor() &&
+         (is_metadata_mutation(opcode) || opcode == FUSE_COPY_FILE_RANGE);
+}
+
+bool is_samba_thread(pid_t thread_id) {
+  std::error_code error;
+  const std::string program =
+      std::filesystem::read_symlink(fmt::format("/proc/{}/exe", thread_id), error).filename();
+  return program == "smbd" || program == "smbd (deleted)";
+}
+
+// smbd continues a stalled request by path, even if the workstation has reported its failure.
+void record_stall(MountContext& context, uint32_t opcode, TimePoint start_time) {
+  // These can last that long without an outage.
+  if (!context.options.is_hard || opcode == FUSE_SETLKW || opcode == FUSE_COPY_FILE_RANGE) return;
+  const TimePoint now = context.get_time();
+  if (now - start_time >= kSambaStallTimeout) context.samba_breaker.record_failure(now);
+}
+
 bool is_cluster_failure(const Error& error) {
   return std::ranges::count(std::array{EIO, ETIMEDOUT, EPROTO}, get_errno(error.code)) > 0;
 }
@@ -123,8 +150,7 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
       node_id_(context_.session.get_request_header().nodeid),
       belongs_to_caller_(belongs_to_caller(context_.session.get_request_header())),
       needs_write_access_(needs_write_access(context_.session.get_request_header())),
-      needs_gateway_check_(context_.nfs_gateway.has_isolation_monitor() &&
-                           starts_repeatable_change(context_)),
+      needs_gateway_check_(needs_gateway_check(context_)),
       scope_(runtime_) {
   if (opcode_ == FUSE_LOOKUP) {
     name_ = reinterpret_cast<const char*>(&context_.session.get_request_header() + 1);
@@ -196,6 +222,7 @@ Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> no
 void KernelRequest::abort_handler(const Error& error) {
   scope_.cancel_all();
   record_mutation(context_, opcode_);
+  record_stall(context_, opcode_, start_time_);
   reply_error(error);
   delete this;
 }
@@ -226,7 +253,16 @@ RequestOrigin KernelRequest::get_origin() const {
 }
 
 KernelRequest::Handler KernelRequest::run_after_gateway_check(Handler attempt) {
-  QFS_CO_RETURN_IF_ERROR(context_.nfs_gateway.check_change(caller_.pid));
+  if (context_.nfs_gateway.has_isolation_monitor())
+    QFS_CO_RETURN_IF_ERROR(context_.nfs_gateway.check_change(caller_.pid));
+  const TimePoint now = runtime_.get_time();
+  if ((now - start_time_ >= kSambaStallTimeout || context_.samba_breaker.is_open(now)) &&
+      is_samba_thread(caller_.pid)) {
+    // After EAGAIN, smbd would repeat an open by itself.
+    co_return make_error(ErrorCode::kIoError,
+                         "the SMB client may have abandoned this change after a stall of {} s",
+                         to_seconds(kSambaStallTimeout));
+  }
   co_return co_await attempt;
 }
 
@@ -345,6 +381,7 @@ Task<void> KernelRequest::run_handler(Handler handler) {
     result = co_await wait_for_connection(context_);
   if (result && !refuse_unauthorized_change()) result = co_await handler;
   record_mutation(context_, opcode_);
+  record_stall(context_, opcode_, start_time_);
   if (entry_) context_.mount_table_monitor.record_lookup(*entry_);
   if (should_poll(opcode_)) context_.poller.start_polling();
   if (!result) {

@@ -20,6 +20,7 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 USER_IDS = {"root": 0, "nobody": 65534, "artist": 1001, "supervisor": 1002}
 PASSWORD = "test"
 MANUAL = (REPOSITORY_DIRECTORY / "docs/samba.md").read_text()
+MOUNT_OPTIONS = re.search(r"quorumfs mount --config \S+ (.*)/mnt/render", MANUAL)[1].split()
 DIRECTORY_OPTIONS = ("private dir", "lock directory", "state directory", "cache directory",
                      "pid directory", "ncalrpc dir")
 # It runs in new namespaces, so its users and ports do not exist outside the test.
@@ -40,10 +41,13 @@ class SambaServer:
         self.directory = directory
         self.pid = pid
 
+    def make_command(self, program, user):
+        return ["nsenter", "--net", "--target", str(self.pid), program, "//127.0.0.1/shows",
+                "--configfile", "smb.conf", "-U", f"{user}%{PASSWORD}"]
+
     def run_client(self, program, user, *arguments):
         return subprocess.run(
-            ["nsenter", "--net", "--target", str(self.pid), program, "//127.0.0.1/shows",
-             "--configfile", "smb.conf", "-U", f"{user}%{PASSWORD}", *arguments],
+            [*self.make_command(program, user), *arguments],
             cwd=self.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True,
             timeout=120)
 
@@ -53,6 +57,14 @@ class SambaServer:
         status = re.search(r"NT_STATUS_(\w+)", result.stdout)
         assert status or result.returncode == 0, result.stdout
         return status and status[1]
+
+    def find_connection_pid(self):
+        """Return the id of the smbd that serves a client, or None unless there is exactly one."""
+        sockets = subprocess.check_output(
+            ["nsenter", "--net", "--target", str(self.pid), "ss", "-Htnp", "state", "established",
+             "sport = :445"], text=True)
+        pids = set(re.findall(r"pid=(\d+)", sockets))
+        return int(pids.pop()) if len(pids) == 1 else None
 
     def run_smbcacls(self, path, *arguments):
         result = self.run_client("smbcacls", "artist", path, *arguments)
@@ -129,9 +141,8 @@ def test_listing_is_complete_after_an_outage(start_cluster):
     names = {f"frame{index:03}" for index in range(300)}
     for name in names:
         (cluster.mounts[0] / name).touch()
-    options = re.search(r"quorumfs mount --config \S+ (.*)/mnt/render", MANUAL)[1].split()
     node_indexes = range(cluster.node_count)
-    with add_mount(cluster, *options) as (root, _), run_samba(root) as server, \
+    with add_mount(cluster, *MOUNT_OPTIONS) as (root, _), run_samba(root) as server, \
             ThreadPoolExecutor() as executor:
         # The listing then takes about 30 s.
         for index in node_indexes:
@@ -146,6 +157,57 @@ def test_listing_is_complete_after_an_outage(start_cluster):
         for index in node_indexes:
             cluster.run_command("fault", f"node.{index}", "--clear")
         assert set(re.findall(r"frame\d+", listing.result().stdout)) == names
+
+
+def test_abandoned_upload_is_not_applied_after_an_outage(start_cluster):
+    cluster = start_cluster(node_count=14)
+    frame = cluster.mounts[0] / "frame"
+    frame.write_text("farm")
+    os.chown(frame, USER_IDS["artist"], USER_IDS["artist"])
+    node_indexes = range(cluster.node_count)
+    with add_mount(cluster, *MOUNT_OPTIONS) as (root, _), run_samba(root) as server, \
+            ThreadPoolExecutor() as executor, subprocess.Popen(
+                server.make_command("smbclient", "artist"), cwd=server.directory, text=True,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as client:
+        (server.directory / "source").write_text("workstation")
+        print("!touch is_connected", file=client.stdin, flush=True)
+        wait_until((server.directory / "is_connected").exists)
+        smbd_pid = wait_until(server.find_connection_pid)
+        cluster.pause_nodes(node_indexes)
+        try:
+            local_write = executor.submit((root / "log").write_text, "local job")
+            output = client.communicate("put source frame\n", timeout=120)[0]
+        finally:
+            cluster.resume_nodes(node_indexes)
+        assert "NT_STATUS_IO_TIMEOUT" in output
+        wait_until(lambda: not Path(f"/proc/{smbd_pid}/exe").exists(), description="smbd to exit")
+        assert frame.read_text() == "farm"
+        local_write.result()
+        assert (cluster.mounts[0] / "log").read_text() == "local job"
+        wait_until(lambda: server.get_error("artist", "put source frame") is None)
+        assert frame.read_text() == "workstation"
+
+
+@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue smb-open-of-replaced-file")
+def test_smb_client_opens_a_file_that_another_mount_replaces(shared_directories):
+    def replace_file():
+        (shared_directories[1] / "next").write_text("frame")
+        (shared_directories[1] / "next").rename(shared_directories[1] / "frame")
+
+    shared_directories[0].chmod(0o755)
+    replace_file()
+    with run_samba(shared_directories[0]) as server, ThreadPoolExecutor() as executor:
+        download = executor.submit(
+            server.run_client, "smbclient", "artist", "-c", "get frame copy;" * 100)
+        while not download.done():
+            replace_file()
+            time.sleep(0.02)
+        output = download.result().stdout
+        statuses = re.findall(r"NT_STATUS_(\w+)", output)
+        assert set(statuses) <= {"OBJECT_NAME_NOT_FOUND"}, output
+        assert server.get_error("artist", "get frame copy") is None
+        assert (server.directory / "copy").read_text() == "frame"
+        check_known_issue(not statuses, f"{len(statuses)} of 100 opens did not find the file")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue gateway-overwrite-of-frame")
