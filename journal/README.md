@@ -489,6 +489,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`rm -r` emptied a directory that had moved out of the tree](bugs/rm-moved-directory.md)
 - [A quick rolling restart refuses writes although only one node is down](bugs/rolling-restart-refuses-writes.md)
 - [Route checks keep overloaded leaders overloaded](bugs/route-checks-sustain-an-overload.md)
+- [After an outage, Samba applied requests that the workstation had abandoned](bugs/samba-applies-abandoned-requests.md)
 - [A Samba listing lacked files after an outage](bugs/samba-listing-omits-files.md)
 - [One flipped bit truncated new replicas and backups](bugs/scans-omitted-records.md)
 - [A scrub pass repaired only the first unreadable region of a fragment](bugs/scrub-stops-at-first-bad-sector.md)
@@ -518,6 +519,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
+- [An SMB open misses a file that a rename replaces (open)](bugs/smb-open-of-replaced-file.md)
 - [`.snapshots` exposed files that were never readable](bugs/snapshot-exposes-private-files.md)
 - [A snapshot gave a moved directory its old parent](bugs/snapshot-kept-old-parent.md)
 - [A copy of a snapshot split a hard link](bugs/snapshot-splits-hard-link.md)
