@@ -399,8 +399,16 @@ Task<Result<FileAttributes>> OpenFileUpdater::load_attributes(const FileState& f
   } else {
     attributes = *file.notified_attributes;
   }
-  if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle))
+  if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle)) {
     record_attributes(context_, *node, attributes, request_time);
+    // Another client's append can end at the same offset as a buffered write, and so record no
+    // change. But the kernel has that size only when the write returns, after any page fault.
+    const std::shared_ptr<WriteBuffer> buffer = node->write_buffer.lock();
+    if (attributes.size > file.attributes.size && buffer &&
+        (!buffer->is_empty() ||
+         node->kernel_attributes.lacks_buffered_commit(attributes, request_time)))
+      node->kernel_attributes.record_change();
+  }
   co_return attributes;
 }
 
