@@ -505,6 +505,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A pause of 8 s lost a lock](bugs/short-pause-loses-lock.md)
 - [After a buffered append, copies omitted acknowledged bytes](bugs/short-size-after-buffered-append.md)
 - [An applied write of a killed process left a short size in its own mount's kernel](bugs/short-size-after-killed-write.md)
+- [A copy missed another mount's append beside a buffered one](bugs/short-size-beside-write.md)
 - [SIGTERM failed the lock calls on mapped files](bugs/sigterm-during-mapped-locks.md)
 - [SIGTERM to a mount gave lock waiters errno 512](bugs/sigterm-lock-waiter-errno.md)
 - [After SIGTERM, a committed append returned a short count](bugs/sigterm-shortens-large-write.md)
