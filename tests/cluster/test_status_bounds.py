@@ -11,9 +11,8 @@ from administration import write_file
 from local_cluster import wait_until
 from test_monitoring import read_figures, render_page, run_dashboard, wait_for_state
 
-# A late stripe that is written again leaves garbage, which adds to the bytes of the nodes,
-# and makes `gc run` move data to an unsealed segment.
-SETTINGS = {"experiment.use_hedged_writes": False, "client.write_timeout_ms": 60_000}
+FILE_BYTES = 30 << 20
+SHARD_BYTES = FILE_BYTES // 10
 
 
 def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
@@ -30,22 +29,31 @@ def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
     assert re.search(r"Repair\W+at least", cluster.run_command("status").stdout)
 
 
+def seal_all_segments(cluster):
+    """A hedged write leaves garbage, for which `gc run` moves data to an unsealed segment."""
+    wait_until(lambda: cluster.get_report("gc", "run")["rewritten_bytes"] == 0)
+
+
 def kill_two_nodes_with_data(cluster, directory, is_sealed=True):
-    """Store a file, kill two followers, and return the bytes that they hold."""
-    (directory / "input").write_bytes(os.urandom(30 << 20))
+    """Store a file, kill two followers, and return the bytes that must be rebuilt."""
+    (directory / "input").write_bytes(os.urandom(FILE_BYTES))
     cluster.run_command("put", directory / "input", "/file")
-    cluster.run_command(*(["gc", "run"] if is_sealed else ["backfill", "wait"]))
+    if is_sealed:
+        seal_all_segments(cluster)
+    else:
+        cluster.run_command("backfill", "wait")
     indexes = sorted(set(range(14)) - set(cluster.get_leader_indexes()))[:2]
     nodes = cluster.get_report("status")["nodes"]
     cluster.kill_nodes(indexes)
-    return sum(nodes[index]["used_bytes"] for index in indexes)
+    # Only a seal tells the garbage of a hedged write from the file's data.
+    return 2 * SHARD_BYTES if is_sealed else sum(nodes[index]["used_bytes"] for index in indexes)
 
 
 @pytest.mark.parametrize("state, dead_timeout_ms", [("down", 300_000), ("dead", 5_000)])
 def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
         start_cluster, tmp_path, state, dead_timeout_ms):
     cluster = start_cluster(node_count=14, mount_count=0,
-                            settings=SETTINGS | {"controller.dead_timeout_ms": dead_timeout_ms})
+                            settings={"controller.dead_timeout_ms": dead_timeout_ms})
     lost_bytes = kill_two_nodes_with_data(cluster, tmp_path)
     kill_time = time.monotonic()
     wait_until(lambda: [node["state"] for node in cluster.get_report("status")["nodes"]]
@@ -66,13 +74,15 @@ def test_sealed_data_on_failed_nodes_is_reported_with_its_age(
 @pytest.mark.parametrize("kind", ["repair", "debt"])
 def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster, tmp_path, kind):
     cluster = start_cluster(node_count=14, mount_count=0,
-                            settings=SETTINGS | {"controller.down_timeout_ms": 200_000})
+                            settings={"controller.down_timeout_ms": 200_000})
     lost_bytes = kill_two_nodes_with_data(cluster, tmp_path, is_sealed=kind == "repair")
 
     with run_dashboard(cluster) as (url, _):
         wait_for_state(url, lambda state: state["status"]["backfill"]["is_redundancy_known"])
         figures = read_figures(render_page(url, tmp_path / "profile"))
-    assert re.fullmatch(r"\u2265 6\.\d+ MiB", figures[kind])
+    match = re.fullmatch(r"\u2265 ([\d.]+) MiB", figures[kind])
+    assert match and float(match[1]) >= 6, figures[kind]
+    assert float(match[1]) * (1 << 20) == pytest.approx(lost_bytes, rel=0.1)
     # Until its next check, an unsealed segment may have got a write with only 12 shards.
     assert figures["redundancy"] in ("12 of 14", "\u2265 10 of 14")
     backfill = cluster.get_report("status")["backfill"]
@@ -82,10 +92,10 @@ def test_failure_that_the_controller_has_not_seen_is_a_lower_bound(start_cluster
 
 def test_unreadable_data_on_dead_nodes_is_reported(start_cluster, tmp_path):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1],
-                            settings=SETTINGS | {"controller.dead_timeout_ms": 5_000})
-    (tmp_path / "input").write_bytes(os.urandom(30 << 20))
+                            settings={"controller.dead_timeout_ms": 5_000})
+    (tmp_path / "input").write_bytes(os.urandom(FILE_BYTES))
     cluster.run_command("put", tmp_path / "input", "/file")
-    cluster.run_command("gc", "run")
+    seal_all_segments(cluster)
     status = cluster.get_report("status")
     # Both groups keep their majority.
     nodes = next(nodes for nodes in itertools.combinations(status["nodes"], 5)
@@ -100,6 +110,5 @@ def test_unreadable_data_on_dead_nodes_is_reported(start_cluster, tmp_path):
         return dead_count == 5 and backfill["is_shard_count_exact"] and backfill
 
     backfill = wait_until(find_checked_report)
-    lost_bytes = sum(node["used_bytes"] for node in nodes)
-    assert backfill["repair_bytes"] == pytest.approx(lost_bytes, rel=0.1)
-    assert backfill["unavailable_bytes"] == pytest.approx(30 << 20, rel=0.1)
+    assert backfill["repair_bytes"] == pytest.approx(len(nodes) * SHARD_BYTES, rel=0.1)
+    assert backfill["unavailable_bytes"] == pytest.approx(FILE_BYTES, rel=0.1)

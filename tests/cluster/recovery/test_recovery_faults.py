@@ -88,7 +88,10 @@ def test_recovery_refuses_to_discard_a_paused_member(start_cluster):
         return result.returncode == 0 or "needs no recovery" in result.stderr
 
     wait_until(try_finish_repair)
-    # The orphans can have entries of lost inodes.
+    # The orphans can have entries of lost inodes, which `rm` removes only by their own paths.
+    for problem in cluster.get_report("fsck", check=False)["problems"]:
+        if problem["kind"] == "dangling_entry":
+            cluster.run_command("rm", "-r", problem["description"].partition(" (inode")[0])
     for name in cluster.run_command("ls", "/").stdout.split():
         cluster.run_command("rm", "-r", f"/{name}")
     check_snapshots_and_mirrors(cluster)
