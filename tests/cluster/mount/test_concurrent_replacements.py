@@ -242,4 +242,5 @@ def test_concurrent_truncating_opens_succeed_on_slow_disks(start_cluster):
     assert len(errors) < len(opens)
     # An open that leaves the queue just before its deadline can have an unknown outcome.
     assert {error.errno for error in errors} <= {errno.EIO, errno.ETIMEDOUT}, errors
+    assert sum(error.errno == errno.ETIMEDOUT for error in errors) <= len(opens) // 4, errors
     check_known_issue(not errors, f"{len(errors)} opens failed")
