@@ -193,7 +193,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Commands exited with 0, or aborted, when their output failed](bugs/cli-output-errors.md)
 - [Writes failed while a client could not use its leader](bugs/client-cut-off-from-leader.md)
 - [A bit that flips in a client before encoding is stored (no fix is possible)](bugs/client-memory-errors.md)
-- [Three cluster tests failed on loaded processors](bugs/cluster-tests-fail-under-load.md)
+- [Four cluster tests failed now and then](bugs/cluster-tests-fail-under-load.md)
 - [A new leader read the inodes of all open files before any write](bugs/cold-watches-block-leader.md)
 - [Compaction filled the cluster while a backup was retained](bugs/compaction-under-backups.md)
 - [A cluster that 0.6.0 had filled stayed full](bugs/compaction-without-reserve.md)
