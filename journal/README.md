@@ -326,6 +326,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A lock grant shrank a buffered file in the kernel](bugs/lock-grant-shrinks-file.md)
 - [A killed lock holder's write replaced the next holder's](bugs/lock-passes-before-settlement.md)
 - [Many lock waiters failed their own calls and other files' writes](bugs/lock-queues.md)
+- [A lock record of one test turned off the buffering in later ones](bugs/lock-record-leaked-between-tests.md)
 - [Two tests of lost locks depended on the ancestors of pytest](bugs/lock-tests-depend-on-ancestors.md)
 - [A killed holder kept its lock, or released its successor's](bugs/locks-of-killed-holders.md)
 - [A mount with many open files missed changes after a change of leader](bugs/long-registration-misses-changes.md)

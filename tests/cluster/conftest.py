@@ -1,6 +1,10 @@
 import contextlib
+import fcntl
+import functools
+import glob
 import os
 import shutil
+import struct
 import tempfile
 from pathlib import Path
 
@@ -45,6 +49,39 @@ def shared_cluster():
     """A cluster with two mounts, for tests that inject no faults."""
     with run_cluster(mount_count=2) as cluster:
         yield cluster
+
+
+@functools.cache
+def get_cluster_id(cluster):
+    return int(cluster.get_report("status", check=False)["cluster_id"], 16)
+
+
+def is_mount_running(record_directory):
+    """A mount holds a read lock on each directory of its lock records."""
+    descriptor = os.open(record_directory, os.O_DIRECTORY)
+    try:
+        lock = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK,
+                           struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0))
+    finally:
+        os.close(descriptor)
+    return struct.unpack_from("h", lock)[0] != fcntl.F_UNLCK
+
+
+@pytest.fixture(autouse=True)
+def remove_ended_lock_records(request):
+    """Isolate a test of the shared cluster from the mounts that have ended with an exclusive lock.
+
+    All tests have one session, and no mount buffers the writes of a session with such a record.
+    """
+    if "shared_cluster" not in request.fixturenames:
+        return
+    cluster_id = get_cluster_id(request.getfixturevalue("shared_cluster"))
+    root = Path("/run" if os.geteuid() == 0 else f"/run/user/{os.geteuid()}", "quorumfs-locks")
+    for directory in glob.glob(f"{root}/{cluster_id:x}-*/*"):
+        # A running mount removes the directories of its own records at any time.
+        with contextlib.suppress(FileNotFoundError):
+            if not is_mount_running(directory):
+                shutil.rmtree(directory)
 
 
 @pytest.fixture(scope="module")
