@@ -30,3 +30,9 @@ With 19 workers on 7 CPUs, the upgrade test got `overloaded` and `unavailable` i
 ## Cost
 
 The upgrade test takes 1.8 s longer for each of its benchmark runs.
+
+## A fifth test
+
+`test_metrics_count_a_loss_before_its_detection` waited in vain for 14 shards after one `gc run`, in one of three later runs of the suite. A pause of three nodes during its `put` reproduced that in 7 of 8 runs.
+Repeating `gc run` until it rewrote nothing left about a quarter failing, and neither `backfill wait` nor one more run helped. After a compaction, the leader has an empty open segment, which the gauge counts as 12 shards.
+The set-up now repeats the sealing until the gauge shows 14, and passed 32 of 32 runs with the pause.

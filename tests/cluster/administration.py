@@ -11,7 +11,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from local_cluster import BINARY
+from local_cluster import BINARY, wait_until
 
 
 def start_cluster_with_metadata_nodes(start_cluster, node_count=23, dead_timeout_ms=1000,
@@ -94,6 +94,11 @@ def write_tree(cluster, root, directory_count=8):
 def assert_files_equal(cluster, files):
     for path, contents in files.items():
         assert read_file(cluster, path) == contents, path
+
+
+def seal_all_segments(cluster):
+    """A hedged write leaves garbage, whose compaction moves data to an unsealed segment."""
+    wait_until(lambda: cluster.get_report("gc", "run")["rewritten_bytes"] == 0)
 
 
 @contextlib.contextmanager

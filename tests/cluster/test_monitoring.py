@@ -18,6 +18,7 @@ import urllib.request
 
 import pytest
 
+from administration import seal_all_segments
 from browser import open_page
 from local_cluster import BINARY, REPOSITORY_DIRECTORY, wait_until
 
@@ -93,7 +94,7 @@ def wait_for_state(url, predicate):
 def store_sealed_file(cluster, directory):
     (directory / "input").write_bytes(os.urandom(1 << 20))
     cluster.run_command("put", directory / "input", "/file")
-    cluster.run_command("gc", "run")
+    seal_all_segments(cluster)
 
 
 def list_metrics_addresses(cluster):

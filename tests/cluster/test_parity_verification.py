@@ -2,7 +2,7 @@
 
 import struct
 
-from administration import read_file, write_file
+from administration import read_file, seal_all_segments, write_file
 from checksum import compute_crc32c
 from local_cluster import wait_until
 
@@ -36,7 +36,7 @@ def find_fragment_path(cluster, segment, shard_index):
 def store_file_with_wrong_shard(cluster):
     """Leave the cluster stopped, with a wrong bit in shard 0. Return the contents and segment."""
     contents = write_file(cluster, "/file", FILE_LENGTH)
-    cluster.run_command("gc", "run")
+    seal_all_segments(cluster)
     cluster.run_command("backfill", "wait")
     segment = get_segment(cluster)
     cluster.stop()

@@ -5,11 +5,14 @@ import time
 
 import pytest
 
-from administration import read_node_config, write_file
+from administration import read_node_config, seal_all_segments, write_file
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
 from test_monitoring import fetch_text, run_dashboard, wait_for_state
 from test_recovery_faults import list_member_indexes
+
+# Twice the interval at which the gauges are refreshed.
+GAUGE_DELAY_SECONDS = 1
 
 
 def list_partition_members(cluster):
@@ -32,6 +35,17 @@ def wait_for_missing_shard_count(cluster, member_indexes):
     return max(wait_until(list_known_values))
 
 
+def seal_until_complete(cluster, member_indexes):
+    """After a compaction, the leader's next, empty segment counts as 12 shards until its seal."""
+
+    def try_seal_segments():
+        seal_all_segments(cluster)
+        time.sleep(GAUGE_DELAY_SECONDS)
+        return wait_for_missing_shard_count(cluster, member_indexes) == 0
+
+    wait_until(try_seal_segments)
+
+
 def test_unsealed_segment_counts_as_twelve_shards(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
     member_indexes = list_partition_members(cluster)
@@ -47,7 +61,7 @@ def test_unsealed_segment_counts_as_twelve_shards(start_cluster):
     with run_dashboard(cluster) as (url, _):
         # The leader cannot tell that no write has followed its last check.
         wait_for_shard_count(12)
-        cluster.run_command("gc", "run")
+        seal_until_complete(cluster, member_indexes)
         wait_for_shard_count(14)
 
 
@@ -66,8 +80,7 @@ def test_metrics_count_a_loss_before_its_detection(start_cluster, fault):
     cluster = start_cluster(node_count=14, mount_count=0, arguments=["--partitions", 1])
     member_indexes = list_partition_members(cluster)
     write_file(cluster, "/file", 3 << 20)
-    cluster.run_command("gc", "run")
-    wait_until(lambda: wait_for_missing_shard_count(cluster, member_indexes) == 0)
+    seal_until_complete(cluster, member_indexes)
     index = min(set(range(14)) - set(member_indexes))
     if fault == "killed_node":
         cluster.kill_nodes([index])
@@ -75,7 +88,6 @@ def test_metrics_count_a_loss_before_its_detection(start_cluster, fault):
         directory = cluster.directory / f"node.{index}"
         for path in wait_until(lambda: list(directory.glob("**/fragments/*/*"))):
             path.unlink(missing_ok=True)
-    # Twice the interval at which the gauges are refreshed.
-    time.sleep(1)
+    time.sleep(GAUGE_DELAY_SECONDS)
     check_known_issue(wait_for_missing_shard_count(cluster, member_indexes) > 0,
                       f"most_missing_shards is 0 after fault={fault}")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from administration import write_file
+from administration import seal_all_segments, write_file
 from local_cluster import wait_until
 from test_monitoring import read_figures, render_page, run_dashboard, wait_for_state
 
@@ -18,7 +18,7 @@ SHARD_BYTES = FILE_BYTES // 10
 def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
     cluster = start_cluster(node_count=14, mount_count=0)
     write_file(cluster, "/file")
-    cluster.run_command("gc", "run")
+    seal_all_segments(cluster)
     cluster.kill_nodes([min(set(range(14)) - set(cluster.get_leader_indexes()))])
 
     def is_loss_counted():
@@ -27,11 +27,6 @@ def test_repair_bytes_are_a_lower_bound_while_a_node_is_down(start_cluster):
 
     wait_until(is_loss_counted)
     assert re.search(r"Repair\W+at least", cluster.run_command("status").stdout)
-
-
-def seal_all_segments(cluster):
-    """A hedged write leaves garbage, for which `gc run` moves data to an unsealed segment."""
-    wait_until(lambda: cluster.get_report("gc", "run")["rewritten_bytes"] == 0)
 
 
 def kill_two_nodes_with_data(cluster, directory, is_sealed=True):
