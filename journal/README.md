@@ -184,6 +184,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A change of a replaced file was applied to its replacement](bugs/change-hits-replacement.md)
 - [A truncation that waited for buffered writes outlasted its lock](bugs/change-outlasts-lock-check.md)
 - [The history checker reported a late write during a stall of the machine](bugs/checker-beside-machine-stall.md)
+- [The history checker reported the fence of a lost lock as a violation](bugs/checker-ignored-lost-locks.md)
 - [The history checker excused failures by stalls that had not happened](bugs/checker-invents-stalls.md)
 - [The checker took an unknown outcome for a refusal](bugs/checker-unbuffered-timeout.md)
 - [A circuit breaker stayed open, and hid deletions](bugs/circuit-breaker-stays-open.md)

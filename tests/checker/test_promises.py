@@ -179,6 +179,17 @@ def test_earlier_stall_excuses_only_a_refusal(result, expected_rules):
     assert get_violated_rules([create_write(1, 2, [1], result)], [], stalls) == expected_rules
 
 
+@pytest.mark.parametrize("result, pause, expected_rules", [
+    ("refused", Fault("client_pause", 5, 9, clients=[0]), set()),
+    ("outcome_unknown", Fault("client_pause", 5, 9, clients=[0]), {"definite_result"}),
+    ("refused", Fault("client_pause", 5, 9, clients=[1]), {"availability"}),
+    ("refused", Fault("client_pause", 8.5, 9, clients=[0]), {"availability"}),
+    ("refused", Fault("client_pause", 3, 7.9, clients=[0]), {"availability"}),
+])
+def test_pause_that_can_lose_a_lock_excuses_only_the_next_refusals(result, pause, expected_rules):
+    assert get_violated_rules([create_write(10, 10.1, [1], result)], [pause]) == expected_rules
+
+
 @pytest.mark.parametrize("result, fault, expected_excuse", [
     ("refused", Fault("partition", 0, 9, [0]), "during a network partition"),
     ("refused", Fault("kill", 0, 9, [0, 1, 2]), "with 3 failed or cut-off nodes"),

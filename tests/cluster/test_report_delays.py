@@ -61,7 +61,8 @@ def test_unsealed_segment_counts_as_twelve_shards(start_cluster):
     with run_dashboard(cluster) as (url, _):
         # The leader cannot tell that no write has followed its last check.
         wait_for_shard_count(12)
-        seal_until_complete(cluster, member_indexes)
+        if cluster.get_report("gc", "run")["rewritten_bytes"] > 0:
+            seal_until_complete(cluster, member_indexes)
         wait_for_shard_count(14)
 
 

@@ -40,6 +40,10 @@ HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain", "mount_takeover")
 # Faults that affect the writes of their clients only.
 CLIENT_FAULT_KINDS = ("client_pause", "client_kill", "client_partition")
 MAX_STARVATION_SECONDS = 4
+# Half of a local run's metadata.lock_timeout_ms, because the last renewal precedes the pause.
+MIN_LOCK_LOSS_SECONDS = 1
+# Of a critical section, whose delays add up to at most 0.8 s.
+MAX_LOCK_HOLD_SECONDS = 2
 # Both refusals are definite and have the same errno, so the recorders cannot tell them apart.
 _GENERATOR_RESULTS = {
     "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
@@ -222,6 +226,9 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
     if excuse := _find_excuse(write.result, write.client, faults):
         report.add_excuse(write.result, excuse)
         return
+    if write.result == Result.REFUSED and _follows_long_pause(write, history):
+        report.add_excuse(write.result, "just after a long pause of its client")
+        return
     start = write.start - (WRITE_DEADLINE_SECONDS if write.result == Result.REFUSED else 0)
     stall_seconds = _get_stall_seconds(history, write.client, start, write.end)
     # An overload causes the delays of the nodes' host, so they excuse nothing.
@@ -231,6 +238,15 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
         report.add_excuse(write.result, "on a stalled machine")
     else:
         report.add_violation(rule, f"{write} with {stall_seconds:.3f} s of stalls during {faults}")
+
+
+def _follows_long_pause(write: Operation, history: History) -> bool:
+    """The lock that a mount has lost in a pause fences its whole recorder until the unlock."""
+    return any(
+        fault.kind == "client_pause" and write.client in fault.clients
+        and fault.end - fault.start >= MIN_LOCK_LOSS_SECONDS
+        for fault in _get_faults(history, write.start - MAX_LOCK_HOLD_SECONDS, write.start)
+    )
 
 
 def _check_load_interval(interval: LoadInterval, history: History, report: Report) -> None:
