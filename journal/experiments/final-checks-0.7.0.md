@@ -35,3 +35,20 @@ The test then passed 4 of 4 runs on those cores.
 ## Not run
 
 The checker's four overload scenarios, and everything that needs separate machines.
+
+## After the last fixes
+
+These ran once each on the product code of 8271c6de, beside a linter.
+
+| Check | Result |
+|---|---|
+| pjdfstest, on a default mount | 8,798 of 8,798 |
+| Mixed nodes and mounts of 0.6.0 and 0.7.0 under load and faults, through the finalization | No wrong result in the audit, a clean `fsck`, and equal replicas |
+| Histories under faults, by a model that wrote none of the code | No loss or wrong answer in 266,881 calls. 13 refusals were [false alarms of the checker](../bugs/checker-ignored-lost-locks.md) |
+
+Further leads, of which only the first was observed:
+
+- An `unpublish` that starts together with a restore can rename the restored tree to `.unpublishing-N`, and then gives `aborted`.
+- A paused mount may record no stall, so `smbd` could still apply an abandoned change.
+- The check of `publish` can miss a link that is created or moved while it runs.
+- A `backfill wait` of 0.6.0 may take a newer node's partial answer for a complete one.
