@@ -179,15 +179,25 @@ def test_earlier_stall_excuses_only_a_refusal(result, expected_rules):
     assert get_violated_rules([create_write(1, 2, [1], result)], [], stalls) == expected_rules
 
 
-@pytest.mark.parametrize("result, pause, expected_rules", [
-    ("refused", Fault("client_pause", 5, 9, clients=[0]), set()),
-    ("outcome_unknown", Fault("client_pause", 5, 9, clients=[0]), {"definite_result"}),
-    ("refused", Fault("client_pause", 5, 9, clients=[1]), {"availability"}),
-    ("refused", Fault("client_pause", 8.5, 9, clients=[0]), {"availability"}),
-    ("refused", Fault("client_pause", 3, 7.9, clients=[0]), {"availability"}),
+def create_section(start, end, is_granted=True):
+    return [Operation("locked", "lock", start, start + 0.1, Result.OK, {"section": 1}, is_granted),
+            Operation("locked", "locked_read", end - 0.1, end, Result.OK, {"section": 1}, 0)]
+
+
+@pytest.mark.parametrize("result, paused_client, calls, expected_rules", [
+    ("refused", 0, create_section(4, 10), set()),
+    ("refused", 0, [Operation("locked_log", "locked_append", 6, 10, Result.REFUSED)], set()),
+    ("outcome_unknown", 0, create_section(4, 10), {"definite_result"}),
+    ("refused", 1, create_section(4, 10), {"availability"}),
+    ("refused", 0, create_section(4, 9.5), {"availability"}),
+    ("refused", 0, create_section(9.5, 11), {"availability"}),
+    ("refused", 0, create_section(4, 10, is_granted=False), {"availability"}),
+    ("refused", 0, [], {"availability"}),
 ])
-def test_pause_that_can_lose_a_lock_excuses_only_the_next_refusals(result, pause, expected_rules):
-    assert get_violated_rules([create_write(10, 10.1, [1], result)], [pause]) == expected_rules
+def test_lock_that_spans_a_pause_excuses_refusals(result, paused_client, calls, expected_rules):
+    pause = Fault("client_pause", 5, 9, clients=[paused_client])
+    write = create_write(10, 10.1, [1], result)
+    assert get_violated_rules([write, *calls], [pause]) == expected_rules
 
 
 @pytest.mark.parametrize("result, fault, expected_excuse", [

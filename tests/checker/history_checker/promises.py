@@ -40,10 +40,8 @@ HARMLESS_FAULT_KINDS = ("clock_jump", "gc", "backup", "drain", "mount_takeover")
 # Faults that affect the writes of their clients only.
 CLIENT_FAULT_KINDS = ("client_pause", "client_kill", "client_partition")
 MAX_STARVATION_SECONDS = 4
-# Half of a local run's metadata.lock_timeout_ms, because the last renewal precedes the pause.
-MIN_LOCK_LOSS_SECONDS = 1
-# Of a critical section, whose delays add up to at most 0.8 s.
-MAX_LOCK_HOLD_SECONDS = 2
+# For the unlock that follows the last recorded call under a lock.
+UNLOCK_SECONDS = 0.25
 # Both refusals are definite and have the same errno, so the recorders cannot tell them apart.
 _GENERATOR_RESULTS = {
     "ok": Result.OK, "file_gone": Result.GONE, "overloaded": Result.REFUSED,
@@ -98,6 +96,7 @@ class Report:
 def check_history(history: History) -> Report:
     report = Report()
     report.counts.update(f"faults: {fault.kind}" for fault in history.faults)
+    fences = _list_fences(history)
     operations_by_key = collections.defaultdict(list)
     for operation in history.operations:
         operations_by_key[operation.key].append(operation)
@@ -108,7 +107,7 @@ def check_history(history: History) -> Report:
             _check_quorum(operation, history, report)
             _check_deadline(operation, history, report)
             if operation.client not in history.writeback_clients:
-                _check_availability(operation, history, report)
+                _check_availability(operation, history, fences, report)
             elif operation.result in (Result.REFUSED, Result.UNKNOWN):
                 # A descriptor reports its first failure for all later writes.
                 report.add_excuse(operation.result, "with -o writeback")
@@ -215,7 +214,9 @@ def _check_deadline(write: Operation, history: History, report: Report) -> None:
         report.add_excuse("late", "in a stalled or paused client")
 
 
-def _check_availability(write: Operation, history: History, report: Report) -> None:
+def _check_availability(
+    write: Operation, history: History, fences: list[Fault], report: Report
+) -> None:
     faults = _get_faults(history, write.start, write.end)
     if (failed_node_count := _count_failed_nodes(faults, write.client)) is not None:
         report.counts[f"writes with {failed_node_count} failed nodes"] += 1
@@ -226,8 +227,11 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
     if excuse := _find_excuse(write.result, write.client, faults):
         report.add_excuse(write.result, excuse)
         return
-    if write.result == Result.REFUSED and _follows_long_pause(write, history):
-        report.add_excuse(write.result, "just after a long pause of its client")
+    if write.result == Result.REFUSED and any(
+        write.client in fence.clients and fence.start <= write.start <= fence.end
+        for fence in fences
+    ):
+        report.add_excuse(write.result, "under a lock that a pause has ended")
         return
     start = write.start - (WRITE_DEADLINE_SECONDS if write.result == Result.REFUSED else 0)
     stall_seconds = _get_stall_seconds(history, write.client, start, write.end)
@@ -240,13 +244,28 @@ def _check_availability(write: Operation, history: History, report: Report) -> N
         report.add_violation(rule, f"{write} with {stall_seconds:.3f} s of stalls during {faults}")
 
 
-def _follows_long_pause(write: Operation, history: History) -> bool:
-    """The lock that a mount has lost in a pause fences its whole recorder until the unlock."""
-    return any(
-        fault.kind == "client_pause" and write.client in fault.clients
-        and fault.end - fault.start >= MIN_LOCK_LOSS_SECONDS
-        for fault in _get_faults(history, write.start - MAX_LOCK_HOLD_SECONDS, write.start)
-    )
+def _list_fences(history: History) -> list[Fault]:
+    """A lock that a mount loses in a pause fences its whole recorder until the unlock."""
+    fences = []
+    for pause in (fault for fault in history.faults if fault.kind == "client_pause"):
+        for client in pause.clients:
+            calls = [
+                call for call in history.operations
+                if call.client == client and call.key in (LOCK_KEY, LOG_KEY) and call.end < math.inf
+            ]
+            sections = {
+                call.arguments["section"] for call in calls
+                if call.action == "lock" and call.value and call.start <= pause.end
+            }
+            end_times = [call.end for call in calls if call.arguments.get("section") in sections]
+            # The log's lock is not recorded, but the append under it fails.
+            append = next((c for c in calls if c.key == LOG_KEY and c.end > pause.end), None)
+            if append and append.result != Result.OK:
+                end_times.append(append.end)
+            if calls:
+                end = max([pause.end, *end_times]) + UNLOCK_SECONDS
+                fences.append(Fault("fence", pause.end, end, clients=[client]))
+    return fences
 
 
 def _check_load_interval(interval: LoadInterval, history: History, report: Report) -> None:
