@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(quorumfs VERSION 0.7.0 LANGUAGES CXX)
+project(quorumfs VERSION 0.8.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -16,6 +16,7 @@ endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/modules.cmake)
+include(cmake/precompiled_header.cmake)
 
 add_subdirectory(proto)
 file(GLOB component_lists CONFIGURE_DEPENDS src/*/CMakeLists.txt)

@@ -10,10 +10,6 @@ CPP_FILES = $(shell find src include python tests -name '*.cpp' -o -name '*.h')
 RUN_CTEST = ctest --test-dir build/$(1)/tests --parallel $(CORE_COUNT) --output-on-failure \
 	--no-tests=error --output-junit ../ctest.xml
 
-# Lets several checkouts share ccache's objects.
-export CCACHE_BASEDIR := $(CURDIR)
-export CCACHE_NOHASHDIR := 1
-
 .PHONY: build run check test test-asan test-tsan lint format package install-packages install-test-packages clean
 
 build: install-packages

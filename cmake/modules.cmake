@@ -9,7 +9,7 @@ function(add_quorumfs_module name)
   add_library(quorumfs_${name} STATIC ${sources})
   target_include_directories(quorumfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                              ${PROJECT_SOURCE_DIR}/include)
-  target_compile_options(quorumfs_${name} PRIVATE ${quorumfs_warnings})
+  set_quorumfs_compile_options(quorumfs_${name})
   target_link_libraries(quorumfs_${name} PUBLIC ${ARGN})
 endfunction()
 
@@ -21,7 +21,8 @@ function(add_quorumfs_test name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY
                         ${PROJECT_BINARY_DIR}/test-programs)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_options(${name}_test PRIVATE ${quorumfs_warnings} -Wno-sign-compare)
+  set_quorumfs_compile_options(${name}_test)
+  target_compile_options(${name}_test PRIVATE -Wno-sign-compare)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
   # The layer is "unit" or "simulation".
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer_directory)

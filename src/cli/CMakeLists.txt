@@ -1,7 +1,7 @@
 # Commands register themselves from static initializers, which a static library would drop.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(quorumfs ${sources})
-target_compile_options(quorumfs PRIVATE ${quorumfs_warnings})
+set_quorumfs_compile_options(quorumfs)
 target_link_libraries(quorumfs PRIVATE quorumfs_bench quorumfs_fuse quorumfs_node CLI11::CLI11
                       nlohmann_json::nlohmann_json)
 # Sanitizers bring their own allocator, and the libraries use the application's.

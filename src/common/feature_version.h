@@ -15,7 +15,7 @@ using FeatureVersion = uint32_t;
 inline constexpr FeatureVersion kInitialFeatureVersion = 1;
 // The range of cluster versions in which this release can run.
 inline constexpr FeatureVersion kMinFeatureVersion = 1;
-inline constexpr FeatureVersion kMaxFeatureVersion = 3;
+inline constexpr FeatureVersion kMaxFeatureVersion = 4;
 
 struct Feature {
   // For error messages.
@@ -40,6 +40,11 @@ inline constexpr Feature kAclFeature{"POSIX ACLs", 2};
 // All corrections of 0.7.0 that change how a logged command applies, or that older programs cannot
 // interpret. docs/design/versions.md lists them.
 inline constexpr Feature kCorrectionsFeature{"the corrections of 0.7.0", 3};
+
+inline constexpr Feature kExtentRunsFeature{"extent runs", 4};
+inline constexpr Feature kHeartbeatRelayFeature{"heartbeat relays", 4};
+inline constexpr Feature kFastDirectoryFeature{"storage.fast_directory", 4};
+inline constexpr Feature kFrozenFileUpdateFeature{"the update of a frozen file", 4};
 
 // Errors: kNotSupported if `active_version` is below that of `feature`.
 Result<void> check_feature(Feature feature, FeatureVersion active_version);
