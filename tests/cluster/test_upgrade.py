@@ -16,7 +16,7 @@ from disk_support import mount_tmpfs
 from library_support import quorumfs
 from local_cluster import BINARY, LocalCluster, kill_process, run_quorumfs, wait_until
 
-MAX_VERSION = 3
+MAX_VERSION = 4
 START_DELAY_SECONDS = 2
 OLD_CLIENT = {"client.max_feature_version": 1}
 FINALIZE = ["admin", "upgrade", "finalize", "--yes"]

@@ -21,7 +21,9 @@ from stored_cluster import CLUSTER_SIZE, MOVED_NAMES, OPEN_LOG_LINES, describe_t
 from test_recovery_faults import start_restore
 
 ARCHIVE_NAMES = ["0.1.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz", "0.5.0.tar.xz"]
-FEATURED_ARCHIVE_NAMES = ["0.6.0.tar.xz"]
+# With the cluster version of each.
+FEATURED_ARCHIVES = {"0.6.0.tar.xz": 2, "0.7.0.tar.xz": 3}
+FEATURED_ARCHIVE_NAMES = list(FEATURED_ARCHIVES)
 
 
 @pytest.fixture(params=ARCHIVE_NAMES)
@@ -140,10 +142,10 @@ def assert_features_are_intact(cluster):
     cluster.run_command("fsck")
 
 
-@pytest.mark.parametrize("cluster", FEATURED_ARCHIVE_NAMES, indirect=True)
-def test_stored_features_work_before_and_after_the_finalization(cluster, tmp_path):
+@pytest.mark.parametrize("cluster, version", FEATURED_ARCHIVES.items(), indirect=["cluster"])
+def test_stored_features_work_before_and_after_the_finalization(cluster, version, tmp_path):
     cluster.start()
-    assert cluster.get_report("status")["cluster_version"] == 2
+    assert cluster.get_report("status")["cluster_version"] == version
     assert_features_are_intact(cluster)
     assert_replicas_equal(cluster, tmp_path / "before")
     cluster.run_command("admin", "upgrade", "finalize", "--yes")

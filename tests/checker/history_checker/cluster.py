@@ -38,7 +38,10 @@ _SETTINGS = {
     "maintenance.compaction_delay_ms": 1000,
     "maintenance.relocation_delay_ms": 8000,
 }
-OLD_VERSION_SETTINGS = ["max_feature_version=1", "client.max_feature_version=1"]
+OLD_FEATURE_VERSION = 3
+OLD_VERSION_SETTINGS = [
+    f"{key}={OLD_FEATURE_VERSION}" for key in ("max_feature_version", "client.max_feature_version")
+]
 _CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "Traceback")
 
 

@@ -9,7 +9,8 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
-from .cluster import RACK, RACK_NODES, Cluster, ClusterError, find_faketime_library, wait_until
+from .cluster import (
+    OLD_FEATURE_VERSION, RACK, RACK_NODES, Cluster, ClusterError, find_faketime_library, wait_until)
 from .history import HistoryWriter
 from .network import Network, get_client_group, get_node_group
 from .overload import BUSY_CLIENTS, MANY_CLIENTS, OfferedLoad, Overload, has_enough_cores
@@ -26,7 +27,7 @@ DEPOSITION_COUNT = 5
 SHARD_COUNT = 14
 VOTER_COUNT = 9
 MAX_PARTITION_COUNT = 16
-MAX_FEATURE_VERSION = 3
+MAX_FEATURE_VERSION = OLD_FEATURE_VERSION + 1
 # An epoch closes in this time.
 ABSENCE_SECONDS = 10
 # More than the losses that a segment tolerates.
@@ -139,9 +140,9 @@ class FaultInjector:
         self._cluster.stop_load()
         self._cluster.set_client_version(MAX_FEATURE_VERSION)
         self._restart_clients(self._clients[::2])
-        if self._cluster.get_status()["cluster_version"] == 1:
+        if self._cluster.get_status()["cluster_version"] == OLD_FEATURE_VERSION:
             nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
-            for version in (1, MAX_FEATURE_VERSION):
+            for version in (OLD_FEATURE_VERSION, MAX_FEATURE_VERSION):
                 self._restart_with_version(nodes, version)
         self._restart_clients(self._clients[1::2])
         nodes = self._choose_nodes(MAX_MASKED_NODE_COUNT)
@@ -349,13 +350,8 @@ class FaultInjector:
             self._cluster.run_command("admin", "drain", name)
             self._cluster.run_command("admin", "drain", name, "--cancel")
 
-    def _ensure_upgraded(self) -> None:
-        if self._cluster.get_status()["cluster_version"] == 1:
-            self._upgrade_cluster()
-
     def _add_partitions(self) -> None:
         """The first addition is recorded as no fault, so it excuses no failed write."""
-        self._ensure_upgraded()
         if len(self._cluster.get_status()["partitions"]) >= MAX_PARTITION_COUNT:
             return
         self._cluster.run_command("admin", "partitions", "add", 2)
@@ -369,7 +365,6 @@ class FaultInjector:
         self._hold_fault()
 
     def _maintain_rack(self) -> None:
-        self._ensure_upgraded()
         self._cluster.run_command("backfill", "wait")
         with self._record_fault("drain", []):
             self._cluster.run_command("admin", "maintenance", "start", RACK)

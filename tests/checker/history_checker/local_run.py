@@ -53,8 +53,7 @@ def run_and_check(options: RunOptions) -> Report:
     try:
         has_upgrade = not options.scenarios or "rolling_upgrade" in options.scenarios
         cluster.start_cluster(options.settings + (OLD_VERSION_SETTINGS if has_upgrade else []))
-        if not has_upgrade:
-            cluster.run_command("volume", "create", ROOT)
+        cluster.run_command("volume", "create", ROOT)
         writer = HistoryWriter(cluster.history_directory / "faults.jsonl")
         writer.write_record("cluster", storage_node_count=options.node_count)
         start_thread("stalls", lambda: _record_host_stalls(cluster.directory, writer, stop_event))
