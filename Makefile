@@ -42,7 +42,7 @@ lint: build install-test-packages
 	clang-format-19 --dry-run --Werror $(CPP_FILES)
 	$(PYTHON) -m flake8
 	$(PYTHON) -m mypy --strict $$(find python tools tests/checker/history_checker -name '*.py' -o -name '*.pyi')
-	run-clang-tidy-19 -p build/release -quiet -j $(CORE_COUNT) '^$(CURDIR)/(src|python|tests)/'
+	$(PYTHON) tools/run_clang_tidy.py build/release src python tests
 
 format:
 	clang-format-19 -i $(CPP_FILES)
