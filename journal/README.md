@@ -38,6 +38,7 @@ The options for a design, their measurements, and the choice.
 - [Removal of write leases and of read leases on files](decisions/lease-removal.md)
 - [Checking locks in the log](decisions/lock-fencing.md)
 - [Two rules for mapped pages](decisions/mapped-pages.md)
+- [Pacing the swaps of merging and compaction](decisions/merge-pacing.md)
 - [The stored size of metadata](decisions/merging-aged-files.md)
 - [What a metadata backup must contain, and what a restore must undo](decisions/metadata-backup.md)
 - [Cache misses off the Raft loop](decisions/metadata-cache-misses.md)

@@ -18,6 +18,9 @@ constexpr uint64_t kMaxGroupBytes = 64 << 20;
 // A third of such a segment is garbage.
 constexpr double kMaxCopyCostWhileBusy = 2;
 
+constexpr uint64_t kMinHotFileExtentCount = 2048;
+constexpr int kHotFileExtentCountSpreadBits = 12;
+
 constexpr uint32_t kLargeExtentBytes = 512 << 10;
 constexpr size_t kMinRunLength = 4;
 constexpr size_t kMaxRunLength = 16384;
@@ -122,6 +125,12 @@ bool CompactionPolicy::is_deferrable(const proto::SegmentRecord& record,
                                      int64_t wall_time_ns) const {
   return get_copy_cost(record) > kMaxCopyCostWhileBusy &&
          get_idle_time(record, wall_time_ns) < options_.sweep_period;
+}
+
+uint64_t get_hot_file_extent_count(InodeId inode_id) {
+  // Fibonacci hashing spreads consecutive ids evenly.
+  const uint64_t hash = inode_id * 0x9e3779b97f4a7c15;
+  return kMinHotFileExtentCount + (hash >> (64 - kHotFileExtentCountSpreadBits));
 }
 
 std::vector<FileExtent> MergePlanner::add_extent(const FileExtent& extent) {

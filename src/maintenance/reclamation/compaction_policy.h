@@ -38,6 +38,10 @@ class CompactionPolicy {
   uint64_t max_group_bytes_;
 };
 
+// Returns the number of small extents from which a file is merged while it is still being written.
+// It depends on the inode, so that the logs of one job do not reach it together.
+uint64_t get_hot_file_extent_count(InodeId inode_id);
+
 // Collects a file's extents, in order, into runs that become one extent each.
 class MergePlanner {
  public:

@@ -14,7 +14,6 @@ namespace quorumfs {
 
 namespace {
 
-constexpr int kMaxExtentsPerSwap = RewriteState::kMaxExtentsPerSwap;
 // A batch grows beyond this only with consecutive bytes of one file, which read faster from a
 // larger stripe.
 constexpr uint64_t kMixedBatchBytes = 1 << 20;
@@ -48,10 +47,14 @@ void append_merged(const FileExtent& extent,
 
 }  // namespace
 
-ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle)
+ExtentRewriter::ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle,
+                               std::function<bool()> is_paced)
     : context_(context),
       state_(state),
       throttle_(std::move(throttle)),
+      is_paced_(std::move(is_paced)),
+      swapped_extents_(context.runtime.get_metrics().get_counter(
+          "swapped_extents_total", "Extents in the swaps of merging and compaction")),
       batch_tasks_(context.runtime) {}
 
 Task<Result<void>> ExtentRewriter::add_extent(InodeId inode_id, FileExtent extent) {
@@ -217,6 +220,8 @@ Task<Result<void>> ExtentRewriter::swap_items(std::span<const Item> items, FileE
 
 Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileExtent replacement) {
   const InodeId inode_id = items.front().inode_id;
+  const int max_extent_count =
+      is_paced_() ? SwapPacer::kMaxExtentsPerSwap : RewriteState::kMaxExtentsPerSwap;
   proto::SwapExtentsRequest request;
   proto::SwapExtentsRequest whole_file;
   for (const Item& item : items) {
@@ -226,13 +231,13 @@ Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileEx
     append_merged(replacement, *request.mutable_replacement_extents());
     append_merged(replacement, *whole_file.mutable_replacement_extents());
     replacement.stripe_data_offset += item.extent.length;
-    if (request.expected_extents_size() == kMaxExtentsPerSwap || &item == &items.back()) {
+    if (request.expected_extents_size() == max_extent_count || &item == &items.back()) {
       QFS_CO_RETURN_IF_ERROR(co_await send_swap(inode_id, std::exchange(request, {})));
     }
   }
   // Each swap left an extent of its own. Swapping the new mapping with itself joins them.
-  if (items.size() > kMaxExtentsPerSwap &&
-      whole_file.replacement_extents_size() <= kMaxExtentsPerSwap) {
+  if (std::ssize(items) > max_extent_count &&
+      whole_file.replacement_extents_size() <= RewriteState::kMaxExtentsPerSwap) {
     *whole_file.mutable_expected_extents() = whole_file.replacement_extents();
     QFS_CO_RETURN_IF_ERROR(co_await send_swap(inode_id, std::move(whole_file)));
   }
@@ -240,10 +245,13 @@ Task<Result<void>> ExtentRewriter::swap_file(std::span<const Item> items, FileEx
 }
 
 Task<Result<void>> ExtentRewriter::send_swap(InodeId inode_id, proto::SwapExtentsRequest request) {
-  const auto permit = co_await state_.swap_slots.acquire(request.expected_extents_size());
+  const int extent_count = request.expected_extents_size();
+  co_await state_.pacer.wait_for_turn(extent_count, is_paced_);
+  const auto permit = co_await state_.swap_slots.acquire(extent_count);
   request.set_inode_id(inode_id);
   QFS_CO_RETURN_IF_ERROR(co_await call_partition(
       context_.group_client, get_inode_partition(inode_id), kSwapExtents, std::move(request)));
+  swapped_extents_.Increment(extent_count);
   co_return Result<void>();
 }
 

@@ -4,8 +4,10 @@
 #include <span>
 #include <vector>
 
+#include "common/metrics.h"
 #include "io/runtime/task_scope.h"
 #include "maintenance/leader_context.h"
+#include "maintenance/reclamation/swap_pacer.h"
 #include "proto/compaction.pb.h"
 #include "protocol/file_extent.h"
 
@@ -17,6 +19,7 @@ struct RewriteState {
   // kMaxSwapExtentCount.
   static constexpr int kMaxExtentsPerSwap = 256;
 
+  SwapPacer pacer;
   // Limits the extents in all swaps in flight.
   Semaphore swap_slots{kMaxExtentsPerSwap};
   // Shifts the choice of the storage nodes that copy. It changes after a failed copy.
@@ -31,7 +34,9 @@ class ExtentRewriter {
   // Awaited before each batch with the batch's cost in bytes. Returns the urgency of its copy.
   using Throttle = std::function<Task<double>(uint64_t cost_bytes)>;
 
-  ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle);
+  // The swaps are small and wait for the SwapPacer while `is_paced` returns true.
+  ExtentRewriter(const LeaderContext& context, RewriteState& state, Throttle throttle,
+                 std::function<bool()> is_paced);
 
   // Adds `extent` to the batch, and first starts the batch if it has no room. Add extents in
   // fragment order where possible. Errors: the first of any earlier copy or swap.
@@ -73,6 +78,8 @@ class ExtentRewriter {
   const LeaderContext& context_;
   RewriteState& state_;
   Throttle throttle_;
+  std::function<bool()> is_paced_;
+  prometheus::Counter& swapped_extents_;
   std::vector<Item> batch_;
   uint64_t batch_bytes_ = 0;
   uint64_t rewritten_bytes_ = 0;

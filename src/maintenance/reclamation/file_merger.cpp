@@ -14,7 +14,6 @@ namespace {
 constexpr uint32_t kHintPageLength = 256;
 // Files that appear during a pass would otherwise prolong it without limit.
 constexpr size_t kMaxFilesPerPass = 1 << 18;
-constexpr uint64_t kHotFileExtentCount = 4096;
 // The results of earlier merges just before the hinted range are merged again once they are many.
 constexpr uint64_t kLookBackBytes = 1 << 20;
 constexpr Feature kMergeCursorFeature{"the merging of aged files", 2};
@@ -97,7 +96,7 @@ Task<Result<void>> merge_hinted_files(const LeaderContext& context, ExtentRewrit
     if (attributes.link_count() == 0) continue;
     const bool is_hot =
         !is_urgent && get_idle_time(context, attributes) < context.options.compaction_delay;
-    if (is_hot && hint.small_extent_count() < kHotFileExtentCount) continue;
+    if (is_hot && hint.small_extent_count() < get_hot_file_extent_count(hint.inode_id())) continue;
     // While a voter lacks earlier swaps, further ones would only take space.
     if (!std::exchange(has_started, true)) {
       QFS_CO_RETURN_IF_ERROR(

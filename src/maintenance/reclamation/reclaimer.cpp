@@ -34,7 +34,14 @@ Reclaimer::Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTra
       monitor_(monitor),
       sweeper_(sweeper),
       reporter_(reporter),
+      rewrite_state_{.pacer{context.runtime, context.partition}},
       rewrite_limiter_(context.runtime, context.options.compaction_bytes_per_second),
+      merged_until_time_(context.runtime.get_time()),
+      merge_backlog_age_(context.runtime.get_metrics().get_gauge(
+          "merge_backlog_age_seconds",
+          "Time since the start of the last pass that has merged all fragmented files that were "
+          "due",
+          {{"partition", std::to_string(context.get_partition_id())}})),
       marker_(context, epochs, monitor, sweeper),
       compactor_(context, monitor, marker_, sweeper),
       rewrite_tasks_(context.runtime),
@@ -137,13 +144,16 @@ void Reclaimer::close_open_segments() {
 // If merging waited for a long pass of compaction, its swaps would reach the replicas in a burst.
 void Reclaimer::start_rewrites() {
   if (!context_.options.is_reclamation_enabled) return;
-  if (context_.options.is_compaction_enabled) rewrite_tasks_.spawn(merge_periodically());
+  if (context_.options.is_compaction_enabled) {
+    rewrite_tasks_.spawn(merge_periodically());
+    rewrite_tasks_.spawn(report_merge_backlog_periodically());
+  }
   rewrite_tasks_.spawn(compact_periodically());
 }
 
-Task<bool> Reclaimer::wait_for_rewrite_pass(bool may_use_reserve) {
-  co_await space_.sleep_for_scaled_delay(
-      context_.runtime.add_jitter(context_.options.reclamation_interval));
+Task<bool> Reclaimer::wait_for_rewrite_pass(Duration delay, bool may_use_reserve) {
+  co_await space_.sleep_for_scaled_delay(delay);
+  rewrite_state_.pacer.sample_load();
   // Without a reserve, compaction frees garbage in place.
   co_return has_enough_nodes(may_use_reserve) ||
       (may_use_reserve && std::ranges::any_of(context_.view.get_map()->nodes(),
@@ -151,41 +161,66 @@ Task<bool> Reclaimer::wait_for_rewrite_pass(bool may_use_reserve) {
 }
 
 Task<void> Reclaimer::merge_periodically() {
+  for (bool has_timed_out = false;;) {
+    const Duration delay = has_timed_out
+                               ? Duration::zero()
+                               : context_.runtime.add_jitter(context_.options.reclamation_interval);
+    has_timed_out = false;
+    if (co_await wait_for_rewrite_pass(delay, /*may_use_reserve=*/false))
+      has_timed_out = co_await run_merge_pass();
+    rewrite_state_.pacer.record_merge_pass(has_timed_out);
+  }
+}
+
+Task<bool> Reclaimer::run_merge_pass() {
+  const TimePoint start_time = context_.runtime.get_time();
+  // The time is limited, so that aged files do not delay the hinted ones, and the hints stay fresh.
+  const Deadline deadline = start_time + space_.scale_delay(std::max<Duration>(
+                                             3 * context_.options.reclamation_interval, 1min));
+  MergeBudget budget(*context_.view.get_map());
+  bool has_timed_out = false;
+  const auto throttle = [&](uint64_t cost_bytes) {
+    // A cancellation would discard the copies whose swaps wait for the pacer.
+    has_timed_out = context_.runtime.get_time() >= deadline;
+    if (has_timed_out) budget.mark_exhausted();
+    return throttle_rewrites(cost_bytes);
+  };
+  ExtentRewriter rewriter(context_, rewrite_state_, throttle,
+                          [&] { return !space_.is_space_low(); });
+  const Result<void> result =
+      co_await merge_fragmented_files(context_, rewriter, budget, /*is_urgent=*/false);
+  log_failure("merging", result);
+  if (!result || budget.is_exhausted()) co_return has_timed_out;
+  merged_until_time_ = start_time;
+  // The copies take space until their old segments are compacted and no backup retains them.
+  if (space_.is_space_low()) co_return false;
+  const auto aged_result =
+      co_await run_with_deadline(merge_aged_files(context_, rewriter, budget), deadline);
+  log_failure("merging", aged_result.value_or(Result<void>()));
+  co_return false;
+}
+
+Task<void> Reclaimer::report_merge_backlog_periodically() {
   while (true) {
-    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/false)) continue;
-    ExtentRewriter rewriter = create_throttled_rewriter();
-    MergeBudget budget(*context_.view.get_map());
-    const auto merge_files = [&]() -> Task<Result<void>> {
-      QFS_CO_RETURN_IF_ERROR(
-          co_await merge_fragmented_files(context_, rewriter, budget, /*is_urgent=*/false));
-      // The copies take space until their old segments are compacted and no backup retains them.
-      if (space_.is_space_low() || budget.is_exhausted()) co_return {};
-      co_return co_await merge_aged_files(context_, rewriter, budget);
-    };
-    // The time is limited, so that aged files do not delay the hinted ones.
-    const auto result = co_await run_with_deadline(
-        merge_files(),
-        context_.runtime.get_time() + space_.scale_delay(std::max<Duration>(
-                                          3 * context_.options.reclamation_interval, 1min)));
-    log_failure("merging", result.value_or(Result<void>()));
+    merge_backlog_age_.Set(to_seconds(context_.runtime.get_time() - merged_until_time_));
+    co_await context_.runtime.sleep_for(context_.options.reclamation_interval / 2);
   }
 }
 
 Task<void> Reclaimer::compact_periodically() {
   using Scope = SegmentCompactor::Scope;
   while (true) {
-    if (!co_await wait_for_rewrite_pass(/*may_use_reserve=*/true)) continue;
+    const Duration delay = context_.runtime.add_jitter(context_.options.reclamation_interval);
+    if (!co_await wait_for_rewrite_pass(delay, /*may_use_reserve=*/true)) continue;
     Scope scope = space_.is_space_low() ? Scope::kAllSegments : Scope::kIdleSegments;
     if (!context_.options.is_compaction_enabled) scope = Scope::kRequiredOnly;
-    ExtentRewriter rewriter = create_throttled_rewriter();
+    ExtentRewriter rewriter(
+        context_, rewrite_state_, std::bind_front(&Reclaimer::throttle_rewrites, this),
+        [&] { return !space_.is_space_low() && !compactor_.may_delay_repair(); });
     log_failure("compaction", co_await compactor_.compact_segments(
                                   scope, context_.partition.get_commit_watermark(), rewriter));
     log_failure("a read for compaction", rewriter.get_read_result());
   }
-}
-
-ExtentRewriter Reclaimer::create_throttled_rewriter() {
-  return {context_, rewrite_state_, std::bind_front(&Reclaimer::throttle_rewrites, this)};
 }
 
 Task<double> Reclaimer::throttle_rewrites(uint64_t cost_bytes) {
@@ -211,10 +246,13 @@ bool Reclaimer::has_enough_nodes(bool may_use_reserve) const {
 Task<void> Reclaimer::run_step(Request request, proto::RunReclamationResponse& response) {
   const auto permit = co_await step_mutex_.acquire();
   rewrite_tasks_.cancel_all();
-  ExtentRewriter rewriter(context_, rewrite_state_, [&](uint64_t) -> Task<double> {
-    response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
-    co_return kFullUrgency;
-  });
+  ExtentRewriter rewriter(
+      context_, rewrite_state_,
+      [&](uint64_t) -> Task<double> {
+        response.set_rewritten_bytes(rewriter.get_rewritten_bytes());
+        co_return kFullUrgency;
+      },
+      /*is_paced=*/[] { return false; });
   const uint64_t earlier_deleted_count = marker_.get_deleted_count();
   Result<void> result = co_await execute_step(request, rewriter);
   if (result) result = rewriter.get_read_result();

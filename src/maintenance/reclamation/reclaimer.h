@@ -15,6 +15,7 @@ class Reclaimer {
  public:
   Reclaimer(const LeaderContext& context, SpaceMonitor& space, EpochTracker& epochs,
             SegmentMonitor& monitor, FragmentSweeper& sweeper, const StatusReporter& reporter);
+  ~Reclaimer() { merge_backlog_age_.Set(0); }
 
   // Starts a step of `gc run` or returns its progress. Errors: kBusy.
   Result<proto::RunReclamationResponse> poll_step(const proto::RunReclamationRequest& request);
@@ -43,10 +44,12 @@ class Reclaimer {
   void close_open_segments();
   void start_rewrites();
   // Returns false if the pass must be skipped.
-  Task<bool> wait_for_rewrite_pass(bool may_use_reserve);
+  Task<bool> wait_for_rewrite_pass(Duration delay, bool may_use_reserve);
   Task<void> merge_periodically();
+  // Returns true if the hinted files have used all of the pass's time.
+  Task<bool> run_merge_pass();
+  Task<void> report_merge_backlog_periodically();
   Task<void> compact_periodically();
-  ExtentRewriter create_throttled_rewriter();
   Task<double> throttle_rewrites(uint64_t cost_bytes);
   void log_failure(const char* activity, const Result<void>& result) const;
 
@@ -68,6 +71,9 @@ class Reclaimer {
   const StatusReporter& reporter_;
   RewriteState rewrite_state_;
   RateLimiter rewrite_limiter_;
+  // The start of the last pass that has merged all hinted files that were due, or of this term.
+  TimePoint merged_until_time_;
+  prometheus::Gauge& merge_backlog_age_;
   SegmentMarker marker_;
   SegmentCompactor compactor_;
   // By run id and step.

@@ -31,6 +31,8 @@ class MergeBudget {
   bool try_acquire_run(const proto::ClusterMap& map, std::span<const FileExtent> run);
   // True once a run was refused that a later pass should merge. Other refusals are for backups.
   bool is_exhausted() const { return is_exhausted_; }
+  // Refuses all further runs.
+  void mark_exhausted() { is_exhausted_ = true; }
   bool has_refused_retained_run() const { return has_refused_retained_run_; }
 
  private:

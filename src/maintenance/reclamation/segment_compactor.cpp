@@ -38,6 +38,9 @@ bool has_repair_space(const proto::ClusterMap& map) {
 
 Task<Result<void>> SegmentCompactor::compact_segments(Scope scope, Epoch end_epoch,
                                                       ExtentRewriter& rewriter) {
+  expects_repair_ = std::exchange(has_found_repair_, false) ||
+                    context_.table.get_rewrite_request_count() != rewrite_request_count_;
+  rewrite_request_count_ = context_.table.get_rewrite_request_count();
   // Compaction creates segments, which must not prolong the pass.
   const SegmentId end_id = make_segment_id(context_.get_partition_id(), end_epoch, 0);
   PartitionErrors errors;
@@ -205,6 +208,7 @@ Task<std::vector<proto::SegmentRecord>> SegmentCompactor::load_candidates(
       record->set_is_sealed(true);
       *record->mutable_sealed_ranges() = RangeSet({0, health->recoverable_bytes}).to_proto();
     }
+    has_found_repair_ |= record->needs_rewrite();
     candidates.push_back(std::move(*record));
   }
   (void)co_await context_.propose_updates(std::move(updates));

@@ -23,6 +23,12 @@ class SegmentCompactor {
   // Makes one pass over the candidates that are closed and were opened before `end_epoch`. The
   // error of a partition is returned after the segments that do not need it.
   Task<Result<void>> compact_segments(Scope scope, Epoch end_epoch, ExtentRewriter& rewriter);
+  // True if the running pass may still reach a segment with `needs_rewrite`, or delay the next pass
+  // that does.
+  bool may_delay_repair() const {
+    return has_found_repair_ || expects_repair_ ||
+           context_.table.get_rewrite_request_count() != rewrite_request_count_;
+  }
 
  private:
   // Sets `is_pass_ended` if the cluster has become busy. Errors: kNoSpace if a sparse segment is
@@ -68,6 +74,12 @@ class SegmentCompactor {
   SegmentMonitor& monitor_;
   SegmentMarker& marker_;
   FragmentSweeper& sweeper_;
+  // The running pass has loaded a candidate with `needs_rewrite`.
+  bool has_found_repair_ = false;
+  // The pass before it had, or there has been a request since that pass started.
+  bool expects_repair_ = false;
+  // Of the segment table, at the start of the running pass.
+  uint64_t rewrite_request_count_ = 0;
 };
 
 }  // namespace quorumfs

@@ -247,6 +247,7 @@ void SegmentTable::apply_update(const proto::SegmentUpdate& update, uint64_t log
     case proto::SegmentUpdate::kRequestRewrite:
       if (record->is_retained()) return;
       record->set_needs_rewrite(true);
+      ++rewrite_request_count_;
       store_.put(encode_key(kCandidateTag, segment_id), {});
       break;
     case proto::SegmentUpdate::kRecordDuplication:

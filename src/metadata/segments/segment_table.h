@@ -57,6 +57,8 @@ class SegmentTable final : public StateMachine {
   std::set<NodeId> take_nodes_with_removed_locations() {
     return std::exchange(nodes_with_removed_locations_, {});
   }
+  // Returns how often the commands that this process has applied have set `needs_rewrite`.
+  uint64_t get_rewrite_request_count() const { return rewrite_request_count_; }
 
   std::optional<proto::SegmentRecord> find_segment(SegmentId segment_id) const;
   // True if the segment is absent and its id can never be allocated. Even a lagging replica is
@@ -103,6 +105,7 @@ class SegmentTable final : public StateMachine {
   PendingObserver pending_observer_;
   RecordObserver record_observer_;
   std::set<NodeId> nodes_with_removed_locations_;
+  uint64_t rewrite_request_count_ = 0;
 };
 
 }  // namespace quorumfs

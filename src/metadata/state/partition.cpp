@@ -275,7 +275,12 @@ std::string Partition::apply_mutation(const Command& command) {
   }
   if (request.has_commit_write()) {
     ++applied_commit_count_;
-    if (response) replay_lease_grant_after_write(tables, request, *response);
+    if (response) {
+      applied_small_extent_count_ += std::ranges::count_if(
+          request.commit_write().extents(),
+          [](const proto::Extent& extent) { return extent.length() < kSmallExtentLength; });
+      replay_lease_grant_after_write(tables, request, *response);
+    }
     const InodeId inode_id = request.commit_write().inode_id();
     // An abort, which names no file, can fetch this result from a later leader.
     if (response &&

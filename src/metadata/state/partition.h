@@ -39,6 +39,8 @@ class Partition : public StateMachine {
   Epoch get_commit_watermark() const { return get_tables().header.statistics().commit_watermark(); }
   // The commits that this replica has applied since it started.
   uint64_t get_applied_commit_count() const { return applied_commit_count_; }
+  // The extents below kSmallExtentLength that the successful ones have added.
+  uint64_t get_applied_small_extent_count() const { return applied_small_extent_count_; }
 
   // A snapshot, which no leader installs, removes the handler.
   void set_file_change_handler(FileChangeHandler handler) {
@@ -75,6 +77,7 @@ class Partition : public StateMachine {
   SegmentTable segment_table_;
   bool has_unflushed_changes_ = false;
   uint64_t applied_commit_count_ = 0;
+  uint64_t applied_small_extent_count_ = 0;
   WaitQueue transaction_started_;
   WaitQueue transaction_progressed_;
   FileLockWaiters file_locks_changed_;

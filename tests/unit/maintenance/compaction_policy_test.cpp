@@ -96,6 +96,13 @@ TEST(MergePlannerTest, HotFileIsMergedOnlyWhereItsExtentsAreVerySmall) {
   EXPECT_EQ(count_merged_extents(std::vector<uint32_t>(32, 100), /*is_hot=*/true), 32);
 }
 
+TEST(MergePlannerTest, HotFilesWithConsecutiveIdsHaveEvenlySpreadThresholds) {
+  std::array<int, 4> file_counts{};
+  for (InodeId inode_id = 1000; inode_id < 1100; ++inode_id)
+    ++file_counts.at((get_hot_file_extent_count(inode_id) - 2048) / 1024);
+  for (const int file_count : file_counts) EXPECT_NEAR(file_count, 25, 3);
+}
+
 TEST(MergePlannerTest, ExtentsAreNotMergedAcrossHoles) {
   MergePlanner planner(/*is_file_hot=*/false);
   for (uint64_t i = 0; i < 100; ++i) {
