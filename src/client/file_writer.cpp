@@ -253,7 +253,9 @@ Task<Result<std::vector<proto::Extent>>> FileWriter::store_data(const Write& wri
                                                 busy_deadline);
   record_outcome(storage_, extents, start_time, std::max(write.data_deadline, busy_deadline));
   storage_.window.set_target_latency(compute_storage_target_latency());
-  if (extents) permit.record_success();
+  if (!extents) co_return extents;
+  permit.record_success();
+  shard_round_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
   co_return extents;
 }
 
@@ -293,6 +295,7 @@ Task<Result<WriteResult>> FileWriter::commit_extents(const Write& write,
     quota_refusals_.record_refusal(write.handle, response.error(), runtime_.get_time());
   }
   if (!response) co_return Failure(std::move(response.error()));
+  commit_round_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
   co_return WriteResult{response->offset(), response->size(), response->version()};
 }
 

@@ -80,6 +80,10 @@ class FileWriter {
   QuotaRefusalCache quota_refusals_;
   const ClientOptions& options_;
   prometheus::Histogram& latency_histogram_;
+  prometheus::Histogram& shard_round_histogram_ = runtime_.get_metrics().get_latency_histogram(
+      "client_write_shards_seconds", "Time until the shards of a write were durable");
+  prometheus::Histogram& commit_round_histogram_ = runtime_.get_metrics().get_latency_histogram(
+      "client_write_commit_seconds", "Duration of successful commits of writes");
   prometheus::Counter& written_bytes_counter_;
   Semaphore pending_write_slots_;
   Target storage_;

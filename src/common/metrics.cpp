@@ -36,9 +36,9 @@ prometheus::Histogram& Metrics::get_latency_histogram(const std::string& name,
                                                       const std::string& help,
                                                       const prometheus::Labels& labels) {
   return register_family(prometheus::BuildHistogram(), *registry_, name, help)
-      .Add(labels,
-           prometheus::Histogram::BucketBoundaries{0.00025, 0.0005, 0.001, 0.002, 0.004, 0.008,
-                                                   0.016, 0.032, 0.064, 0.125, 0.25, 0.5, 1, 2});
+      .Add(labels, prometheus::Histogram::BucketBoundaries{
+                       0.00025, 0.0005, 0.001, 0.002, 0.004, 0.006, 0.008, 0.012, 0.016, 0.024,
+                       0.032, 0.048, 0.064, 0.096, 0.125, 0.25, 0.5, 1, 2});
 }
 
 std::map<std::string, double> Metrics::get_values() const {

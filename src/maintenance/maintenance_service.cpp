@@ -46,6 +46,7 @@ struct MaintenanceService::State {
   Task<void> maintain_partition(Replica& replica) {
     auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
     if (partition == nullptr) co_return;
+    set_work_source(WorkSource::kMaintenance);
     co_await view.get_change_queue().wait_until([&] { return view.get_map()->nodes_size() > 0; });
     const LeaderContext context{replica.get_runtime(),
                                 rpc_client,
@@ -78,6 +79,7 @@ struct MaintenanceService::State {
                                  "the maintenance of partition {} has not started",
                                  replica.get_group_id());
           }
+          set_work_source(WorkSource::kMaintenance);
           co_return handler(*entry->second, request);
         });
   }

@@ -145,6 +145,7 @@ Task<Result<void>> serve_until_stopped(NodeEnvironment environment, const NodeCo
 
 Result<void> run_node_process(const NodeConfig& config) {
   EventLoop loop;
+  if (config.options.has_metadata_role) loop.enable_profiling();
   StopSignals signals;
   loop.handle_termination_signals(
       [&] { (signals.first.is_set() ? signals.second : signals.first).set(); });

@@ -14,6 +14,10 @@ namespace quorumfs::raft {
 
 enum class Role { kFollower, kPreCandidate, kCandidate, kLeader };
 
+// Why a replica campaigned. A repeated campaign has kTimeout, unless the first had kDisconnection.
+enum class ElectionCause { kTimeout, kDisconnection, kTakeover, kTransfer };
+inline constexpr size_t kElectionCauseCount = 4;
+
 enum class StartMode {
   // The replica has never existed before, so it votes at once.
   kFounding,
@@ -69,6 +73,8 @@ class Consensus {
   uint64_t get_term() const { return context_.state.get_term(); }
   uint64_t get_commit_index() const { return context_.state.get_commit_index(); }
   Role get_role() const { return role_; }
+  // Of this replica's last campaign.
+  ElectionCause get_election_cause() const { return election_cause_; }
   // 0 if unknown.
   NodeId get_leader_id() const { return leader_id_; }
   const Timeouts& get_timeouts() const { return context_.timeouts; }
@@ -140,7 +146,7 @@ class Consensus {
   void handle_election_timeout();
   LogPosition get_required_position() const;
   bool can_campaign() const;
-  void start_campaign(Role role);
+  void start_campaign(Role role, ElectionCause cause);
   void request_missing_votes();
   void advance_campaign();
   void handle_pre_vote(NodeId sender_id, const Message& request);
@@ -186,6 +192,9 @@ class Consensus {
   TimePoint vote_delivery_time_;
   std::deque<TimePoint> write_start_times_;
   Duration last_write_duration_{0};
+  ElectionCause election_cause_ = ElectionCause::kTimeout;
+  // The connection to the last known leader has closed since its last append.
+  bool has_leader_disconnected_ = false;
   int campaign_count_ = 0;
   // The terms in which this replica has voted since it last knew a leader.
   int vote_count_ = 0;

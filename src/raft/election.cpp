@@ -68,7 +68,8 @@ void Consensus::handle_election_timeout() {
       is_behind_bound && recovery_bounds_.fenced_term != 0 && campaign_count_ > kMaxBackoffExponent;
   ++campaign_count_;
   if (can_campaign()) {
-    start_campaign(Role::kPreCandidate);
+    start_campaign(Role::kPreCandidate, has_leader_disconnected_ ? ElectionCause::kDisconnection
+                                                                 : ElectionCause::kTimeout);
   } else if ((is_recovering_ || repeats_poll) && !recovery_poll_ &&
              get_log().get_membership().voter_ids_size() > 0) {
     recovery_poll_.emplace(context_, random_engine_() >> 1, recovery_bounds_.fenced_term);
@@ -84,7 +85,8 @@ bool Consensus::can_campaign() const {
          get_log().get_last_position() == get_required_position();
 }
 
-void Consensus::start_campaign(Role role) {
+void Consensus::start_campaign(Role role, ElectionCause cause) {
+  election_cause_ = cause;
   if (role == Role::kCandidate) {
     enter_term(get_term() + 1);
     context_.state.set_vote(get_term(), context_.node_id);
@@ -118,9 +120,10 @@ void Consensus::advance_campaign() {
     return is_voter(membership, node_id) && node_id != pending_voter_id;
   });
   if (vote_count < get_quorum_size(membership)) return;
-  if (role_ == Role::kPreCandidate) return start_campaign(Role::kCandidate);
+  if (role_ == Role::kPreCandidate) return start_campaign(Role::kCandidate, election_cause_);
   role_ = Role::kLeader;
   leader_id_ = context_.node_id;
+  has_leader_disconnected_ = false;
   campaign_count_ = vote_count_ = 0;
   read_retry_time_ = {};
   recovery_poll_.reset();

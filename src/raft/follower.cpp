@@ -23,6 +23,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   // Shorter than the timeout, because followers last heard from the leader at different times.
   leader_expiry_time_ = context_.now + timeout * 2 / 3;
   follower_.last_append_time = context_.now;
+  has_leader_disconnected_ = false;
 
   follower_.sequence = std::max(follower_.sequence, request.sequence());
   follower_.leader_commit_index = std::max(follower_.leader_commit_index, request.commit_index());
@@ -47,7 +48,7 @@ void Consensus::handle_append(NodeId sender_id, const Message& request) {
   needs_snapshot_ = false;
   follower_.needs_response |= request.needs_response();
   if (request.transfers_leadership() && can_campaign() && !is_demoted()) {
-    start_campaign(Role::kCandidate);
+    start_campaign(Role::kCandidate, ElectionCause::kTransfer);
     // There is no rival, so an early timeout would only discard the votes in flight.
     reset_election_timer(context_.options.election_timeout * 3 / 2);
   }
@@ -58,6 +59,7 @@ void Consensus::handle_leader_disconnection() {
   const Duration timeout = context_.options.get_disconnection_timeout();
   const auto start_time = std::exchange(follower_.last_append_time, std::nullopt);
   if (!start_time || timeout == 0s) return;
+  has_leader_disconnected_ = true;
   leader_expiry_time_ = std::min(leader_expiry_time_, *start_time + timeout * 2 / 3);
   election_time_ = std::min(election_time_, std::max(context_.now, *start_time + timeout) +
                                                 draw_duration(0s, timeout / 2));

@@ -26,14 +26,15 @@ void Consensus::handle_takeover(NodeId sender_id, const Message& request) {
 }
 
 void Consensus::handle_nomination() {
-  if (is_log_frozen() && can_take_over()) start_campaign(Role::kCandidate);
+  if (is_log_frozen() && can_take_over())
+    start_campaign(Role::kCandidate, ElectionCause::kTakeover);
 }
 
 void Consensus::advance_takeover() {
   if (!can_take_over()) leader_monitor_.stop_monitoring();
   const NodeId candidate_id = leader_monitor_.advance();
   if (candidate_id == context_.node_id) {
-    start_campaign(Role::kCandidate);
+    start_campaign(Role::kCandidate, ElectionCause::kTakeover);
   } else if (candidate_id != 0) {
     freeze_log();
     context_.add_message(candidate_id, proto::RAFT_NOMINATION);

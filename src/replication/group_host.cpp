@@ -108,6 +108,7 @@ void GroupHost::State::register_handlers(RpcServer& rpc_server) {
 }
 
 void GroupHost::State::deliver_batch(const proto::RaftBatch& batch) {
+  const WorkSourceGuard source_guard(WorkSource::kRaft);
   if (environment.cluster_view.find_node(batch.sender_id()) != nullptr) {
     balancer.record_peer_load(batch);
     slow_journals.record_report(batch.sender_id(),

@@ -228,8 +228,9 @@ void LeaderBalancer::balance_leaders() {
       target_id = node_id;
     }
   }
-  if (moved_replica != nullptr) {
-    moved_replica->update_consensus().get_leader()->start_transfer(target_id);
+  if (moved_replica != nullptr &&
+      moved_replica->update_consensus().get_leader()->start_transfer(target_id)) {
+    transfer_counter_.Increment();
   }
 }
 

@@ -70,6 +70,9 @@ class LeaderBalancer {
   int slow_sample_count_ = 0;
   // Of the other leaders, at the first of those samples.
   Duration initial_median_round_trip_{0};
+  prometheus::Counter& transfer_counter_ = runtime_.get_metrics().get_counter(
+      "raft_balancing_transfers_total",
+      "Transfers to a node with less load that this node started");
 };
 
 }  // namespace quorumfs

@@ -56,7 +56,7 @@ class MessageBatcher {
   absl::btree_map<NodeId, PendingBatch> pending_batches_;
   absl::flat_hash_map<NodeId, uint64_t> inbound_connection_ids_;
   prometheus::Counter& batch_counter_;
-  Callback send_callback_{[this] { send_batches(); }};
+  Callback send_callback_{[this] { send_batches(); }, WorkSource::kRaft};
 };
 
 }  // namespace quorumfs

@@ -11,6 +11,9 @@ namespace {
 constexpr uint64_t kMaxDiscardedEntryCount = 16384;
 // Saturated voters keep their leader, because an election under load only adds to it.
 constexpr Duration kSaturationPeriod = 2s;
+// Indexed by raft::ElectionCause.
+constexpr std::array<const char*, raft::kElectionCauseCount> kElectionCauseNames = {
+    "timeout", "disconnection", "takeover", "transfer"};
 
 raft::Options get_raft_options(const ReplicationOptions& options, GroupId group_id) {
   raft::Options result = options;
@@ -54,6 +57,11 @@ RaftReplica::RaftReplica(ReplicaEnvironment& environment, StoredReplica stored,
           "raft_proposals_total", "Commands that this node appended as a leader")),
       leadership_counter_(runtime_.get_metrics().get_counter(
           "raft_leaderships_total", "Terms in which a replica of this node became leader")) {
+  for (size_t i = 0; i < election_counters_.size(); ++i) {
+    election_counters_[i] = &runtime_.get_metrics().get_counter(
+        "raft_elections_total", "Elections that a replica of this node won",
+        {{"cause", kElectionCauseNames[i]}});
+  }
   // Replayed journal records are not in the stored descriptor yet.
   descriptor_.clear_write_number();
   strand_.bind_work_item(apply_callback_);
@@ -230,10 +238,14 @@ void RaftReplica::update_leadership() {
   }
   if (!is_leader() && leader != nullptr && applied_index_ >= leader->get_first_index() &&
       !is_stopped() && is_writable()) {
-    QFS_LOG_INFO("group_id={}: the leader of term={}", get_group_id(), get_term());
+    const auto cause_index = static_cast<size_t>(consensus_.get_election_cause());
+    QFS_LOG_INFO("group_id={}: the leader of term={} after a {}", get_group_id(), get_term(),
+                 kElectionCauseNames[cause_index]);
     leadership_term_ = get_term();
     environment_.batcher.adjust_leader_count(1);
     leadership_counter_.Increment();
+    election_counters_[cause_index]->Increment();
+    const WorkSourceGuard source_guard(WorkSource::kOther);
     state_machine_->handle_leadership_gained();
     for (const auto& task : environment_.leader_tasks) leader_tasks_.spawn(task(*this));
     leader_changed_.notify_all();

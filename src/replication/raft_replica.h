@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "io/runtime/compute_pool.h"
@@ -194,14 +195,16 @@ class RaftReplica final : public Replica {
   uint32_t background_proposal_count_ = 0;
   prometheus::Counter& proposal_counter_;
   prometheus::Counter& leadership_counter_;
+  // Indexed by raft::ElectionCause.
+  std::array<prometheus::Counter*, raft::kElectionCauseCount> election_counters_{};
 
   WaitQueue leader_changed_;
   WaitQueue read_progressed_;
   WaitQueue journal_written_;
   WaitQueue descriptor_persisted_;
-  Callback advance_callback_{[this] { advance(); }};
+  Callback advance_callback_{[this] { advance(); }, WorkSource::kRaft};
   Callback timer_{[this] { update_consensus(); }};
-  Callback apply_callback_{[this] { apply_entries(); }};
+  Callback apply_callback_{[this] { apply_entries(); }, WorkSource::kApply};
   std::unique_ptr<StateMachine> state_machine_;
   TaskScope leader_tasks_{strand_};
   TaskScope state_tasks_{strand_};

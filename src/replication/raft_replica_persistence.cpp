@@ -46,6 +46,7 @@ Task<Result<void>> RaftReplica::save_state() {
 }
 
 Task<Result<void>> RaftReplica::write_descriptor_in_strand() {
+  set_work_source(WorkSource::kStoreFlush);
   state_machine_->flush_to_store();
   const raft::Log& log = consensus_.get_log();
   descriptor_.set_write_number(write_number_);

@@ -49,7 +49,7 @@ class FrameConnection final : private Stream::Receiver {
   std::vector<Buffer> output_;
   size_t output_bytes_ = 0;
   bool is_closed_ = false;
-  Callback flush_{[this] { flush_output(); }};
+  Callback flush_{[this] { flush_output(); }, WorkSource::kNetwork};
   std::unique_ptr<Stream> stream_;
 };
 

@@ -203,6 +203,7 @@ struct RpcServer::State {
 
   Task<void> run_handler(Origin origin, FrameHeader header, Registration& registration,
                          RawTask handler_task) {
+    set_work_source(WorkSource::kRequests);
     const Deadline start_deadline =
         header.timeout_ms == 0
             ? kNoDeadline

@@ -16,6 +16,7 @@
 #include "io/network/tcp_network.h"
 #include "io/process/descriptor.h"
 #include "io/process/fork_lock.h"
+#include "io/runtime/loop_profiler.h"
 #include "io/runtime/loop_threads.h"
 
 namespace quorumfs {
@@ -68,6 +69,7 @@ struct EventLoop::State {
 
   std::shared_ptr<BlockingCall> offered_call;
   std::optional<LoopThreads> threads;
+  std::optional<LoopProfiler> profiler;
 
   std::optional<DescriptorWatch> signal_watch;
   std::unique_ptr<Network> network;
@@ -144,7 +146,9 @@ bool EventLoop::run_as_leader() {
     }
     state_->wakeup_time = kNoDeadline;
     const std::shared_lock fork_lock(event_loop_fork_lock);
+    if (state_->profiler) state_->profiler->begin_iteration();
     run_due_work();
+    if (state_->profiler) state_->profiler->end_iteration();
   }
   delegate_offered_call();
   state_->threads->stop_followers();
@@ -198,6 +202,8 @@ bool EventLoop::poll_events(bool may_block) {
 
 void EventLoop::dispatch_events() {
   const std::shared_lock fork_lock(event_loop_fork_lock);
+  if (state_->profiler) state_->profiler->begin_iteration();
+  const WorkSourceGuard source_guard(WorkSource::kNetwork);
   std::span<epoll_event>& events = state_->undispatched_events;
   while (!events.empty()) {
     const epoll_event event = events.front();
@@ -221,6 +227,8 @@ void EventLoop::arm_timer() {
 void EventLoop::request_wakeup(TimePoint due_time) {
   state_->wakeup_time = std::min(state_->wakeup_time, due_time);
 }
+
+void EventLoop::enable_profiling() { state_->profiler.emplace(get_metrics()); }
 
 void EventLoop::stop() {
   state_->is_stop_requested = true;

@@ -69,6 +69,9 @@ class EventLoop final : public Runtime {
   // wakeups. Another thread then continues the loop when needed, and may keep it afterwards.
   void offer_blocking_call(std::shared_ptr<BlockingCall> call);
 
+  // Exports the durations of later iterations. See LoopProfiler.
+  void enable_profiling();
+
   // Runs the loop on the calling thread until `task` finishes.
   template <typename T>
   T run_task(Task<T> task) {

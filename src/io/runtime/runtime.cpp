@@ -40,7 +40,7 @@ void Runtime::bind_work_item(WorkItem& item) {
 }
 
 void Runtime::run_work_item(WorkItem& item) {
-  if (item.strand_ == nullptr) return item.run();
+  if (item.strand_ == nullptr) return item.run_with_source();
   item.strand_->run_work_item(item);
 }
 

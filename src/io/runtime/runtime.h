@@ -10,6 +10,7 @@
 
 #include "common/metrics.h"
 #include "common/time.h"
+#include "io/runtime/work_source.h"
 
 namespace quorumfs {
 
@@ -23,12 +24,17 @@ class Runtime;
 // Work that a Runtime runs later. Destroying it cancels it.
 class WorkItem : public ListHook, public boost::intrusive::set_base_hook<AutoUnlink> {
  public:
-  WorkItem() = default;
+  explicit WorkItem(WorkSource source = get_work_source()) : source_(source) {}
   WorkItem(const WorkItem&) = delete;
   WorkItem& operator=(const WorkItem&) = delete;
   virtual ~WorkItem() = default;
 
   virtual void run() = 0;
+  // Calls run(), and attributes its time to the source of this item.
+  void run_with_source() {
+    const WorkSourceGuard guard(source_);
+    run();
+  }
 
   bool is_scheduled() const { return ListHook::is_linked() || set_base_hook::is_linked(); }
   void cancel() {
@@ -43,12 +49,14 @@ class WorkItem : public ListHook, public boost::intrusive::set_base_hook<AutoUnl
   TimePoint due_time_;
   // Null unless the item belongs to a Strand.
   Runtime* strand_ = nullptr;
+  const WorkSource source_;
 };
 
 // A WorkItem that calls a function.
 class Callback final : public WorkItem {
  public:
-  explicit Callback(std::function<void()> function) : function_(std::move(function)) {}
+  explicit Callback(std::function<void()> function, WorkSource source = WorkSource::kOther)
+      : WorkItem(source), function_(std::move(function)) {}
   void run() override { function_(); }
 
  private:

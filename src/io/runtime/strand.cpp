@@ -27,6 +27,7 @@ void Strand::run_work_item(WorkItem& item) {
 void Strand::resume_fiber() {
   resume_callback_.cancel();
   const CurrentGuard guard(*this);
+  const WorkSourceGuard source_guard(get_work_source());
   fiber_.resume_execution();
 }
 
@@ -35,7 +36,7 @@ void Strand::run_waiting_items() {
   while (!waiting_items_.empty() && !is_finishing_item_) {
     WorkItem& item = waiting_items_.front();
     item.cancel();
-    item.run();
+    item.run_with_source();
     if (std::exchange(has_item_blocked_, false)) unblock_handler_();
   }
   is_busy_ = false;
@@ -43,6 +44,7 @@ void Strand::run_waiting_items() {
 
 bool Strand::block_on_task(Task<void> task) {
   if (!is_current() || is_finishing_item_) return false;
+  const WorkSourceGuard source_guard(get_work_source());
   has_item_blocked_ = true;
   block_start_time_ = get_time();
   blocking_task_.spawn(unblock_after_task(std::move(task)));
