@@ -25,6 +25,7 @@ The options for a design, their measurements, and the choice.
 - [Slow-node defences in a busy cluster](decisions/defences-under-load.md)
 - [The [experiment] section](decisions/experiment-section.md)
 - [Speed of the file commands and the Python module](decisions/file-commands-and-libraries.md)
+- [The fleet procedure measures mounts beside a floor](decisions/fleet-on-mounts.md)
 - [`fsck` by sequential scans](decisions/fsck-scans.md)
 - [Restarting on a full file system](decisions/full-file-system.md)
 - [The history checker](decisions/history-checker.md)
@@ -112,6 +113,7 @@ Measurements and prototypes, including those that failed.
 - [A tool for the fleet procedure](experiments/fleet-procedure.md)
 - [Runs at fleet size](experiments/fleet-runs.md)
 - [The night at full size](experiments/full-size-night.md)
+- [Where the time goes at full size, on mounts (0.7.0)](experiments/full-size-on-mounts.md)
 - [Results of the history checker for 0.4.0 and 0.5.0](experiments/history-checker-results.md)
 - [Four leads on mappings and sizes](experiments/leads-on-mappings.md)
 - [3,000 mounts on one directory or file](experiments/many-mounts.md)

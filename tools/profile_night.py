@@ -120,32 +120,31 @@ class NightProfile:
 
     def measure_floor_program(self) -> Rows:
         options = self.options
-        if not options.floor_program:
-            return
         addresses = [f"127.0.0.1:{FLOOR_PORT + index}"
                      for index in range(options.nodes * (600 + PARTITIONS_PER_600_NODES) // 600)]
         storage, leaders = addresses[:options.nodes], addresses[options.nodes:]
         with contextlib.ExitStack() as stack:
-            roles = {}
+            roles, processes = {}, []
             for index, address in enumerate(addresses):
                 followers = [storage[(5 * index + offset) % len(storage)]
                              for offset in range(5 if address in leaders else 0)]
                 process = stack.enter_context(subprocess.Popen(
-                    [options.floor_program, "node", str(FLOOR_PORT + index),
-                     self.directory / f"journal.{index}", "0", *followers]))
+                    [options.floor_program, "node", "--listen", address, "--journal",
+                     self.directory / f"journal.{index}",
+                     *(["--followers", *followers] if followers else [])],
+                    stdout=subprocess.PIPE))
+                processes.append(process)
                 stack.callback(process.kill)
                 roles[process.pid] = "leader" if followers else "other_node"
-            # A node opens its sockets after it has written its journal.
-            timeout_time = time.time() + 60
-            while time.time() < timeout_time and any(
-                    len(list(Path(f"/proc/{process_id}/fd").iterdir())) < 7
-                    for process_id in roles):
-                time.sleep(0.2)
+            for process in processes:
+                assert process.stdout and process.stdout.readline() == b"ready\n"
             for rate in (self.night_rate * factor for factor in (0.25, 1, 3, 6)):
                 accounting = Accounting(self.directory, dict(roles))
                 with accounting.record_samples(), subprocess.Popen(list(map(str, [
-                        options.floor_program, "load", ",".join(storage), ",".join(leaders),
-                        options.generators, options.clients, rate, options.seconds, 60_000])),
+                        options.floor_program, "load", "--storage", *storage, "--leaders", *leaders,
+                        "--threads", options.generators, "--clients", options.clients,
+                        "--rate", rate, "--duration", options.seconds,
+                        "--max-datagram-bytes", 60_000])),
                         stdout=subprocess.PIPE, text=True) as load:
                     accounting.roles[load.pid] = "client"
                     start_time = time.time() + FLOOR_WARMUP_SECONDS
@@ -163,7 +162,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--memory-directory", type=Path, default="/dev/shm", help="on tmpfs")
     parser.add_argument("--binary", type=Path, help="quorumfs",
                         default=Path(__file__).resolve().parents[1] / "build/release/quorumfs")
-    parser.add_argument("--floor-program", type=Path, help="a build of night_roofline.cpp")
+    parser.add_argument("--floor-program", type=Path, help="night_floor",
+                        default=Path(__file__).resolve().parents[1] / "build/release/night_floor")
     parser.add_argument("--steps", nargs="+", choices=STEPS, default=STEPS, help="in this order")
     parser.add_argument("--seconds", type=int, default=4, help="of a ramp step; half a night phase")
     parser.add_argument("--time-limit", type=int, default=240,

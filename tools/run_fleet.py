@@ -20,12 +20,12 @@ from fleet.barriers import StepMismatchError
 from fleet.coordinator_steps import run_coordinator_step
 from fleet.host_steps import run_host_step
 from fleet.local_host import LocalHost
-from fleet.plan import TARGET_PEAK_PERCENT, FleetError, Plan, read_hosts
+from fleet.plan import INTERFACES, LOAD_STEPS, TARGET_PEAK_PERCENT, FleetError, Plan, read_hosts
 from fleet.results import load_run, save_result
 from fleet.summary import format_summary
 from fleet.targets import FINAL_LOSS_COUNT, format_targets
 
-STEPS = ("prepare", "setup", "night", "ramp", "backfill", "verify", "stop")
+STEPS = ("prepare", "floor", "setup", *LOAD_STEPS, "backfill", "verify", "stop")
 
 
 def parse_positive_integer(text: str) -> int:
@@ -43,6 +43,8 @@ def parse_arguments() -> argparse.Namespace:
             ("--hosts", "hosts.txt", "the host list"),
             ("--key", "node.key", "the node key, which prepare creates"),
             ("--binary", "/usr/bin/quorumfs", "the quorumfs program"),
+            ("--load-binary", None, "the program for `quorumfs bench`, to measure another release"),
+            ("--floor-binary", "night_floor", "the floor program, from the build directory"),
             ("--data", "/var/tmp", "the parent of quorumfs-fleet/, which setup deletes"),
             ("--output", "fleet-results", "receives the results, on the coordinator")]:
         parser.add_argument(option, type=Path, default=default_path, help=description)
@@ -59,8 +61,8 @@ def parse_arguments() -> argparse.Namespace:
                             help=description, metavar="N")
     parser.add_argument("--step-percent", type=int, choices=(10, 20, 25, 50, 100),
                         default=Plan.step_percent, help="the ramp's step, relative to the night")
-    parser.add_argument("--mounts", type=int, choices=range(101), default=1, metavar="N",
-                        help="FUSE mounts per generator, each with the load of one more client")
+    parser.add_argument("--interface", choices=INTERFACES, default=Plan.interface,
+                        help="what the clients use; each mount has its own load process")
     parser.add_argument("--set", action="append", default=[], metavar="SECTION.KEY=VALUE",
                         help="a configuration value, which setup stores")
     arguments = parser.parse_args()
@@ -74,12 +76,14 @@ def parse_arguments() -> argparse.Namespace:
 def create_local_host(arguments: argparse.Namespace) -> LocalHost:
     plan = Plan(read_hosts(arguments.hosts), arguments.rate_per_node, arguments.clients_per_node,
                 arguments.peak_percent, arguments.phase_seconds, arguments.partitions,
-                tuple(arguments.set), arguments.step_percent, arguments.mounts)
+                tuple(arguments.set), arguments.step_percent, arguments.interface)
     hosts = [host for host in plan.hosts
              if host.name == arguments.name or "prepare" in arguments.steps]
     if not hosts:
         raise FleetError(f"--name {arguments.name} is not in {arguments.hosts}")
-    return LocalHost(plan, hosts[0], arguments.binary.resolve(), arguments.key,
+    return LocalHost(plan, hosts[0], arguments.binary.resolve(),
+                     (arguments.load_binary or arguments.binary).resolve(),
+                     arguments.floor_binary.resolve(), arguments.key,
                      arguments.data.resolve() / "quorumfs-fleet" / hosts[0].name,
                      arguments.threads, arguments.arrival_timeout, arguments.timeout)
 
@@ -92,8 +96,8 @@ def prepare_run(local_host: LocalHost) -> None:
             shutil.move(Path(directory, "site/node.key"), local_host.key_path)
     plan = local_host.plan
     print(plan.format_description())
-    for step in ("night", "ramp"):
-        print(f"The {step} takes {plan.get_phases(step)[-1].end_second} s and stores "
+    for step in LOAD_STEPS:
+        print(f"The step {step} takes {plan.get_phases(step)[-1].end_second} s and stores "
               f"{plan.get_bytes_per_node(step) / 1e9:.2f} GB per storage node.")
 
 

@@ -1,5 +1,8 @@
 # The night at full size
 
+**Correction.** This entry attributes the tail and the elections to other tenants. [A later run](full-size-on-mounts.md) had about 1% of steal time, and still 7 elections per second and a p99 of 8 times the floor's.
+The cause was the product's own: every 5 s, each leader probed all its segments' nodes at once on its commit loop. Stolen time explains only the failures of single generators.
+
 ## Questions
 
 1. How many storage nodes and clients can share a machine before the machine's packet rate sets the latency? One host cannot answer this, because loopback has no tunnel.

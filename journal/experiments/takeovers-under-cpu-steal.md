@@ -1,5 +1,8 @@
 # Takeovers on machines with CPU steal
 
+**Correction.** The 5 to 9 elections per second at full size were not caused by steal time. [A later run](full-size-on-mounts.md) had about 1% of steal time, and still 7 elections per second and a p99 of 8 times the floor's.
+The cause was the product's own: every 5 s, each leader probed all its segments' nodes at once on its commit loop. The changes below only made takeovers tolerate more.
+
 **Problem.** Healthy runs on virtual machines had up to 4 elections in 10 s with 4 partitions, and 5 to 9 per second with 75. The takeover had been tuned with pauses of 3 ms on average.
 `slow_node_benchmark --steal-percent` adds pauses of 10 to 60 ms, and reproduces that. All figures below are simulated.
 

@@ -107,4 +107,12 @@ Task<bool> read_record(Worker& worker, TargetFile& file, const ExpectedFile& exp
   co_return bytes.has_value();
 }
 
+Task<bool> read_records(Worker& worker, TargetFile& file, const ExpectedFile& expected) {
+  for (uint32_t sequence = 0; sequence < expected.write_count; ++sequence) {
+    const uint64_t offset = uint64_t{sequence} * expected.content.max_record_bytes;
+    if (!co_await read_record(worker, file, expected, sequence, offset)) co_return false;
+  }
+  co_return true;
+}
+
 }  // namespace quorumfs::bench

@@ -50,5 +50,7 @@ Task<Target::OpenResult> open_created_file(Worker& worker, std::string path);
 // Returns false if the read failed.
 Task<bool> read_record(Worker& worker, TargetFile& file, const ExpectedFile& expected,
                        uint32_t sequence, uint64_t offset);
+// Calls read_record() for all records, which must have one length, until a read fails.
+Task<bool> read_records(Worker& worker, TargetFile& file, const ExpectedFile& expected);
 
 }  // namespace quorumfs::bench

@@ -7,6 +7,13 @@ add_executable(replicated_round_benchmark replicated_round_benchmark.cpp)
 target_compile_options(replicated_round_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(replicated_round_benchmark PRIVATE quorumfs_io CLI11::CLI11)
 
+file(GLOB night_floor_sources CONFIGURE_DEPENDS night_floor/*.cpp)
+add_executable(night_floor ${night_floor_sources})
+target_compile_options(night_floor PRIVATE ${quorumfs_warnings})
+target_include_directories(night_floor PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(night_floor PRIVATE CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json
+                      Threads::Threads)
+
 add_executable(connection_benchmark connection_benchmark.cpp)
 target_compile_options(connection_benchmark PRIVATE ${quorumfs_warnings})
 target_link_libraries(connection_benchmark PRIVATE quorumfs_rpc CLI11::CLI11)

@@ -91,12 +91,30 @@ def test_processes_share_a_start_time_merge_and_verify_later(shared_cluster, tmp
     (["append", "--duration", 1, "--writers", 4, "--create"], "append", "whole_file"),
     (["read", "--files", 8, "--size", "1MB", "--block", "100KB", "--duration", 1], "hot", "read"),
     (["namespace", "--files", 100, "--rename-across"], "rename", "rename"),
+    (["shared-read", "--files", 3, "--size", "1MB", "--block", "100KB"], "read", "read_all"),
+    (["lookups", "--files", 20, "--open-files", 5, "--duration", 1], "lookups", "stat"),
     (["soak", "--duration", 3, "--retention", 0.5, "--crash-interval", 0.5], "night", "delete"),
 ])
 def test_scenario_verifies_its_files(shared_cluster, arguments, phase, operation):
     report = shared_cluster.get_report("bench", *arguments, *SHORT_RUN)
     assert get_operation(report, phase, operation)["latency"]["count"] > 0
     assert report["verification"]["file_count"] > 0
+
+
+@pytest.mark.parametrize("arguments, damage_file, expected_text", [
+    (["shared-read"], lambda path: path.write_bytes(bytes(4096)), "differs from acknowledged"),
+    (["shared-read"], lambda path: path.unlink(), "No such file"),
+    (["lookups", "--duration", 1], lambda path: path.write_bytes(b"1"), "4096 bytes, actual 1"),
+])
+def test_later_run_checks_the_shared_files(tmp_path, arguments, damage_file, expected_text):
+    command = ["bench", *arguments, "--mount", tmp_path, "--root", "assets", "--files", 1,
+               "--size", 4096, *SHORT_RUN]
+    run_quorumfs(*command, "--keep")
+    run_quorumfs(*command, "--no-create")
+    (path,) = tmp_path.glob("assets/*/*.data")
+    damage_file(path)
+    result = run_quorumfs(*command, "--no-create", check=False)
+    assert result.returncode != 0 and expected_text in result.stderr
 
 
 def test_pause_limits_the_reads_of_the_hot_file(shared_cluster):

@@ -11,6 +11,8 @@ from xml.etree import ElementTree
 
 import pytest
 
+from fleet.plan import Phase
+from fleet.results import load_result
 from local_cluster import BINARY, REPOSITORY_DIRECTORY, kill_process, run_quorumfs
 
 HOST_COUNTS = {"storage": 16, "metadata": 10, "generator": 3, "coordinator": 1}
@@ -35,6 +37,7 @@ class Fleet:
 
     def start_tool(self, *arguments):
         command = [sys.executable, REPOSITORY_DIRECTORY / "tools/run_fleet.py", "--binary", BINARY,
+                   "--floor-binary", BINARY.with_name("night_floor"),
                    "--data", ".", "--rate-per-node", 10, "--clients-per-node", 1, "--threads", 1,
                    "--phase-seconds", 2, "--set", "storage.journal_bytes=4194304",
                    "--set", "replication.journal_bytes=4194304", *arguments]
@@ -94,7 +97,7 @@ def get_row(text, first_cell):
 
 def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fleet):
     assert "1,333 deletes under 53 writers" in fleet.start_tool("prepare").communicate()[0]
-    fleet.start_steps("setup", "night")
+    fleet.start_steps("floor", "setup", "night", "--interface", "library")
     leader, storage_node = fleet.wait_for_line("Cut the power now:")
     # The storage host becomes silent without closing its connection to the coordinator.
     with fleet.processes.pop(storage_node) as silent_process:
@@ -121,12 +124,12 @@ def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fl
 
     fleet.names.append("generator0")
     output = fleet.run_steps("verify")
-    assert float(get_row(output, "p99 through mounts")[1].split()[0]) > 0
+    assert float(get_row(output, "Median generator's p99 with slow nodes")[1].split()[0]) > 0
     assert "/s of 160/s" in get_row(output, "The night's rate is sustained again")[1]
     _, measurement, verdict = get_row(output, "Nothing lost")
     assert verdict == "met" and "6 nodes down" in measurement
     fleet.write_report()
-    plot = ElementTree.parse(fleet.directory / "fleet-results/night-1.svg").getroot()
+    plot = ElementTree.parse(fleet.directory / "fleet-results/night-2.svg").getroot()
     assert {"start", "healthy", "slow", "cleanup", "losses"} <= set(plot.itertext())
 
     manifest_path = next(fleet.get_host_directory("generator0").glob("night-load-*.manifest"))
@@ -138,6 +141,25 @@ def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fl
     fleet.write_report()
     report = (fleet.directory / "fleet-results/report.md").read_text()
     assert get_row(report, "Nothing lost")[2] == "**missed**"
+
+
+def test_mounts_run_the_night_and_the_reads_with_time_accounting(fleet):
+    fleet.start_tool("prepare").communicate()
+    output = fleet.run_steps("setup", "night", "reads", "verify")
+    assert "1,333 deletes" in output and "16 of 16 clients read the texture" in output
+    assert "stat calls" in output and "open calls" in output
+    night = load_result(fleet.directory / "fleet-results/002-night.json.gz")
+    assert night.reports["load"]["process_count"] == 16
+    whole_night = Phase("", 0, night.plan.get_phases("night")[-1].end_second, 0)
+    for role, key in [("storage", "product_system_seconds"), ("generator", "load_user_seconds"),
+                      ("generator", "product_run_queue_seconds"),
+                      ("metadata", 'rpc_requests_total{method="commit"}')]:
+        assert night.compute_total_rates(role, whole_night)[key] > 0
+    assert get_row(output, "Nothing lost")[1].startswith("0 verification failures")
+    assert not any(map(os.path.ismount, fleet.directory.glob("quorumfs-fleet/*/mnt*")))
+    process = fleet.start_tool("floor", "--name", "storage0")
+    fleet.processes = {COORDINATOR: fleet.start_tool("floor", "--name", COORDINATOR)}
+    assert "run the step stop first" in process.communicate()[0]
 
 
 def test_setup_is_repeatable_without_a_host_and_an_oversized_load_is_refused(fleet):
@@ -154,7 +176,7 @@ def test_setup_is_repeatable_without_a_host_and_an_oversized_load_is_refused(fle
 def test_terminated_step_is_stored_and_makes_the_read_back_incomplete(fleet):
     fleet.start_tool("prepare").communicate()
     fleet.start_steps("setup", "night", "--phase-seconds", 200)
-    fleet.wait_for_line("The night starts")
+    fleet.wait_for_line("The step night starts")
     for process in fleet.processes.values():
         process.terminate()
     assert "**Failed:** interrupted" in fleet.wait_for_steps(expected_status=1)
@@ -167,7 +189,7 @@ def test_failed_writes_are_counted_with_their_messages(fleet):
     fleet.run_steps("setup")
     for index in range(5):
         fleet.kill_node(f"storage{index}")
-    output = fleet.run_steps("ramp", "verify")
+    output = fleet.run_steps("ramp", "verify", "--interface", "library")
     assert "warning write failed: " in output
     _, measurement, verdict = get_row(output, "Twice the night's rate")
     assert measurement.startswith("0/s of 320/s") and verdict == "**missed**"

@@ -3,23 +3,23 @@
 import contextlib
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from fleet.barriers import BarrierServer
-from fleet.host_steps import BENCH_EXIT_TIMEOUT_SECONDS, BENCH_SETUP_TIMEOUT_SECONDS, NIGHT_ROOT
+from fleet.load_steps import (BENCH_EXIT_TIMEOUT_SECONDS, BENCH_SETUP_TIMEOUT_SECONDS,
+                              get_asset_arguments, sleep_until)
 from fleet.local_host import TERMINATION_TIMEOUT_SECONDS, BenchProcess, LocalHost
-from fleet.plan import NODE_ROLES, FleetError
-from fleet.probes import SAMPLE_INTERVAL_SECONDS, find_unreachable_nodes
+from fleet.plan import LOAD_STEPS, NIGHT_ROOT, NODE_ROLES, FleetError
+from fleet.probes import find_unreachable_nodes
 from fleet.results import StepResult
+from fleet.sampler import SAMPLE_INTERVAL_SECONDS
 
 # Of a barrier without long work before it.
 BARRIER_TIMEOUT_SECONDS = 60
 # Placement is uneven, and nodes keep a reserve.
 FREE_SPACE_FACTOR = 2
 INSPECTION_TIMEOUT_SECONDS = 15
-
-
-def sleep_until(unix_time: float) -> None:
-    time.sleep(max(0, unix_time - time.time()))
+REPORTS_PER_MERGE = 32
 
 
 def bootstrap_cluster(local_host: LocalHost, server: BarrierServer, result: StepResult) -> None:
@@ -35,6 +35,10 @@ def bootstrap_cluster(local_host: LocalHost, server: BarrierServer, result: Step
         "bench", "night", *config, "--root", NIGHT_ROOT, "--directories",
         plan.get_directory_count(), "--clients", 1, "--rate", 50, "--warmup", 0, "--duration", 1,
         "--no-metrics", "--quiet")
+    for name in ("texture", "lookups"):
+        local_host.run_quorumfs("bench", *get_asset_arguments(plan, name), *config, "--clients", 1,
+                                *(["--duration", 1] if name == "lookups" else []), "--keep",
+                                "--no-metrics", "--quiet")
 
 
 def check_free_space(result: StepResult) -> None:
@@ -66,16 +70,16 @@ def find_segment_nodes(local_host: LocalHost) -> list[str]:
 
 def request_losses(local_host: LocalHost, result: StepResult) -> None:
     """At the beginning of the phase "losses", print the busiest leader and a storage node."""
-    sleep_until(result.load_start_time + result.plan.get_night_phase("healthy").begin_second)
+    sleep_until(result.load_start_time + result.plan.get_phase("night", "healthy").begin_second)
     try:
         result.segment_names = find_segment_nodes(local_host)
     except FleetError as error:
         result.problems.append(f"the nodes to lose may share no segment: {error}")
         result.segment_names = list(result.get_records("storage"))
-    sleep_until(result.load_start_time + result.plan.get_night_phase("losses").begin_second)
+    sleep_until(result.load_start_time + result.plan.get_phase("night", "losses").begin_second)
     records, now = result.get_records("metadata"), time.time()
-    leaders = sorted(records, key=lambda name: records[name].compute_rate(
-        "raft_proposals_total", now - 2 * SAMPLE_INTERVAL_SECONDS, now) or 0)
+    leaders = sorted(records, key=lambda name: records[name].compute_rates(
+        now - 2 * SAMPLE_INTERVAL_SECONDS, now).get("raft_proposals_total", 0))
     print("Cut the power now:", *leaders[-1:], *result.segment_names[:1], flush=True)
 
 
@@ -84,12 +88,15 @@ def supervise_load(local_host: LocalHost, server: BarrierServer, result: StepRes
         release = server.open_barrier(
             "ready", BENCH_SETUP_TIMEOUT_SECONDS + BARRIER_TIMEOUT_SECONDS)
         result.load_start_time = release.time + result.plan.get_start_delay()
-        print(f"The {result.step} starts at {time.ctime(result.load_start_time)}", flush=True)
+        print(f"The step {result.step} starts at {time.ctime(result.load_start_time)}",
+              flush=True)
 
-    if result.step == "ramp":
+    if result.step == "floor":
+        server.open_barrier("listening", BENCH_SETUP_TIMEOUT_SECONDS)
+    if result.step != "night":
         start_load()
         return
-    phase = result.plan.get_night_phase("slow")
+    phase = result.plan.get_phase("night", "slow")
     injector = BenchProcess(
         local_host, "slow", "night", "--slow-percent", 1, "--duration", phase.get_duration(),
         "--rate", 0.01, "--clients", 1, "--warmup", 0, "--root", "/slow", "--directories", 1,
@@ -115,6 +122,10 @@ def pass_barriers(local_host: LocalHost, server: BarrierServer, result: StepResu
     absent_path = local_host.directory / "absent_hosts.json"
     if step == "setup":
         local_host.reset_directory()
+    elif step == "floor":
+        local_host.prepare_floor()
+    needs_all_hosts = step in ("setup", "floor")
+    if needs_all_hosts:
         absent_path.write_text("[]")
     # A host that did not finish the previous step is not awaited, unless it has files to verify.
     absent_names = set(json.loads(absent_path.read_text()))
@@ -122,10 +133,10 @@ def pass_barriers(local_host: LocalHost, server: BarrierServer, result: StepResu
         absent_names -= set(plan.get_names("generator"))
     names = [name for name in plan.get_names("generator", *NODE_ROLES) if name not in absent_names]
     generator_names = [name for name in plan.get_names("generator") if name not in absent_names]
-    server.wait_for_connections(names if step == "setup" else generator_names, names,
+    server.wait_for_connections(names if needs_all_hosts else generator_names, names,
                                 local_host.arrival_timeout)
     server.wait_for_arrivals("begin", BARRIER_TIMEOUT_SECONDS)
-    if step in ("night", "ramp"):
+    if step in LOAD_STEPS:
         check_free_space(result)
     result.generator_names = server.open_barrier("begin", 0).generator_names
 
@@ -155,10 +166,21 @@ def pass_barriers(local_host: LocalHost, server: BarrierServer, result: StepResu
 def merge_reports(local_host: LocalHost, result: StepResult) -> None:
     """Replace the generators' reports with the merged ones, without the buckets of each second."""
     reports = [record.values.pop("reports", {}) for record in result.records.values()]
+
+    def merge_group(texts: list[str]) -> str:
+        return json.dumps(local_host.merge_reports(texts, []))
+
     for name in sorted({name for host_reports in reports for name in host_reports}):
-        phases = result.plan.get_phases(result.step) if name in ("load", "mounts") else []
-        result.reports[name] = local_host.merge_reports(
-            [host_reports[name] for host_reports in reports if name in host_reports], phases)
+        phases = result.plan.get_phases(result.step) if name == "load" else []
+        texts = [host_reports[name] for host_reports in reports if name in host_reports]
+        report_count = len(texts)
+        if report_count > REPORTS_PER_MERGE:
+            with ThreadPoolExecutor() as executor:
+                texts = list(executor.map(merge_group, (
+                    texts[index:index + REPORTS_PER_MERGE]
+                    for index in range(0, report_count, REPORTS_PER_MERGE))))
+        result.reports[name] = local_host.merge_reports(texts, phases) | {
+            "generator_count": report_count}
         for interval in result.reports[name]["intervals"]:
             for statistics in interval["operations"].values():
                 del statistics["latency"]["buckets"], statistics["error_latency"]["buckets"]
@@ -167,15 +189,14 @@ def merge_reports(local_host: LocalHost, result: StepResult) -> None:
 def run_coordinator_step(local_host: LocalHost, step: str) -> StepResult:
     """Run `step`. After an error or a signal, the result has what was measured until then."""
     host, result = local_host.host, StepResult(step, local_host.plan)
-    # Debian resolves a machine's own name to a loopback address.
-    listen_address = host.address if host.address.replace(".", "").isdigit() else ""
     try:
-        with contextlib.closing(BarrierServer((listen_address, host.port), result)) as server:
+        address = host.get_listen_address(), host.port
+        with contextlib.closing(BarrierServer(address, result)) as server:
             pass_barriers(local_host, server, result)
         merge_reports(local_host, result)
     except (FleetError, OSError, KeyboardInterrupt) as error:
         result.error = str(error) or "interrupted by a signal"
-    result.down_names = find_unreachable_nodes([
+    result.down_names = [] if step == "floor" else find_unreachable_nodes([
         node for node in result.plan.get_hosts(*NODE_ROLES)
         if node.name not in result.records or not result.records[node.name].values.get("metrics")])
     result.end_time = time.time()

@@ -6,14 +6,16 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from fleet.plan import NODE_ROLES, FleetError, Host, Phase, Plan
 from fleet.results import Report
+from fleet.sampler import Sampler
 
 # The time that a bench process gets to write its report after SIGTERM.
 TERMINATION_TIMEOUT_SECONDS = 25
@@ -28,6 +30,9 @@ class LocalHost:
     plan: Plan
     host: Host
     binary: Path
+    # The quorumfs program that generates the load and merges its reports.
+    load_binary: Path
+    floor_binary: Path
     key_path: Path
     # Belongs to the procedure alone: a setup deletes it.
     directory: Path
@@ -36,6 +41,7 @@ class LocalHost:
     arrival_timeout: int
     # Seconds for the backfill, and for the read-back.
     timeout: int
+    sampler: Sampler = field(default_factory=Sampler)
 
     def get_config_arguments(self) -> list[object]:
         paths = {"coordinator": "admin.toml", "generator": "client/client.toml"}
@@ -49,8 +55,9 @@ class LocalHost:
         return self.get_log_path().read_text(errors="replace")
 
     def run_quorumfs(self, *arguments: object, timeout: float = 120, check: bool = True) -> str:
+        binary = self.load_binary if arguments[0] == "bench" else self.binary
         try:
-            process = subprocess.run([str(self.binary), *map(str, arguments)], timeout=timeout,
+            process = subprocess.run([str(binary), *map(str, arguments)], timeout=timeout,
                                      capture_output=True, text=True, errors="replace")
         except subprocess.TimeoutExpired:
             raise FleetError(f"quorumfs {arguments[0]} did not exit within {timeout} s") from None
@@ -72,6 +79,13 @@ class LocalHost:
         (self.directory / "site/node.key").touch(0o600)
         (self.directory / "site/node.key").write_bytes(key)
         self.write_configuration()
+
+    def prepare_floor(self) -> None:
+        if self.find_node_pid():
+            raise FleetError("the floor needs the ports of the node, which is running; run the "
+                             "step stop first")
+        self.directory.mkdir(parents=True, exist_ok=True)
+        self.get_log_path().touch()
 
     def write_configuration(self) -> None:
         hosts_path = self.directory / "nodes.txt"
@@ -107,9 +121,17 @@ class LocalHost:
     def mount_file_system(self, index: int) -> Iterator[Path]:
         mount_point = self.directory / f"mnt{index}"
         mount_point.mkdir(exist_ok=True)
-        self.run_quorumfs("mount", mount_point, *self.get_config_arguments(),
-                          "--log-file", self.get_log_path())
+        pid_path = self.directory / f"mount{index}.pid"
+        # The bound socket keeps other hosts of this machine from getting the same port.
+        with socket.socket() as reservation:
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            address, port = reservation.getsockname()
+            self.run_quorumfs("mount", mount_point, *self.get_config_arguments(),
+                              "--log-file", self.get_log_path(), "--pid-file", pid_path,
+                              "--metrics-address", f"{address}:{port}")
         try:
+            self.sampler.add_process(int(pid_path.read_text()), "product", (address, port))
             yield mount_point
         finally:
             subprocess.run(["fusermount3", "-u", "-z", mount_point], check=False)
@@ -122,6 +144,15 @@ class LocalHost:
             return None
         return pid if str(self.get_config_arguments()[1]) in arguments else None
 
+    def sample_node(self) -> None:
+        """Add the node to the samples, if it runs."""
+        if pid := self.find_node_pid():
+            self.sampler.add_process(pid, "product", (self.host.address, self.host.port + 1))
+
+    def signal_node(self, signal_number: int) -> None:
+        if pid := self.find_node_pid():
+            os.kill(pid, signal_number)
+
     def stop_node(self) -> None:
         if pid := self.find_node_pid():
             descriptor = os.pidfd_open(pid)
@@ -130,48 +161,64 @@ class LocalHost:
             os.close(descriptor)
 
 
-class BenchProcess:
-    """One `quorumfs bench` process. close() kills it."""
+class ChildProcess:
+    """A process that prints "ready" after its setup. close() kills it."""
 
-    def __init__(self, local_host: LocalHost, name: str, *arguments: object) -> None:
+    def __init__(self, local_host: LocalHost, name: str, group: str, *command: object) -> None:
+        """`group` is that of Sampler.add_process()."""
         self._name = name
         self._local_host = local_host
-        self._report_path = local_host.directory / f"{name}.json"
-        self._report_path.unlink(missing_ok=True)
-        command = [local_host.binary, "bench", *arguments, *local_host.get_config_arguments(),
-                   "--no-metrics", "--quiet", "--report", self._report_path]
         with local_host.get_log_path().open("a") as log:
             self._process = subprocess.Popen(
                 list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log,
                 bufsize=0, env=os.environ | {"SPDLOG_LEVEL": "warn"})
+        local_host.sampler.add_process(self._process.pid, group)
 
     def wait_until_ready(self, timeout: float) -> None:
         assert self._process.stdout
         if not select.select([self._process.stdout], [], [], timeout)[0]:
-            raise self._make_error(f"was not ready after {timeout} s")
+            raise self.make_error(f"was not ready after {timeout} s")
         if self._process.stdout.readline() != b"ready\n":
-            raise self._make_error("exited during its setup")
+            raise self.make_error("exited during its setup")
 
     def set_start_time(self, start_time: float) -> None:
         assert self._process.stdin
         self._process.stdin.write(f"{start_time}\n".encode())
 
-    def wait_for_report(self, timeout: float) -> str:
-        """Return the JSON report. After `timeout` the process is terminated, and it is partial."""
+    def wait_for_output(self, timeout: float) -> str:
+        """Return the remaining output. After `timeout` the process is terminated."""
         for wait_seconds in (timeout, TERMINATION_TIMEOUT_SECONDS):
             try:
-                self._process.communicate(timeout=wait_seconds)
-                break
+                return self._process.communicate(timeout=wait_seconds)[0].decode(errors="replace")
             except subprocess.TimeoutExpired:
                 self._process.terminate()
-        if not self._report_path.exists():
-            raise self._make_error(f"wrote no report; its status is {self._process.returncode}")
-        return self._report_path.read_text()
+        return ""
 
     def close(self) -> None:
         self._process.kill()
         self._process.wait()
 
-    def _make_error(self, description: str) -> FleetError:
+    def make_error(self, description: str) -> FleetError:
         last_line = get_last_line(self._local_host.read_log())
-        return FleetError(f"bench {self._name} {description}: {last_line}")
+        return FleetError(f"{self._name} {description}: {last_line}")
+
+
+class BenchProcess(ChildProcess):
+    """One `quorumfs bench` process. It uses the library unless `mount_points` has any."""
+
+    def __init__(self, local_host: LocalHost, name: str, *arguments: object,
+                 mount_points: Sequence[Path] = ()) -> None:
+        self._report_path = local_host.directory / f"{name}.json"
+        self._report_path.unlink(missing_ok=True)
+        super().__init__(
+            local_host, f"bench {name}", "load" if mount_points else "product",
+            local_host.load_binary, "bench", *arguments,
+            *([f"--mount={path}" for path in mount_points] or local_host.get_config_arguments()),
+            "--no-metrics", "--quiet", "--report", self._report_path)
+
+    def wait_for_report(self, timeout: float) -> str:
+        """Return the JSON report. After `timeout` the process is terminated, and it is partial."""
+        self.wait_for_output(timeout)
+        if not self._report_path.exists():
+            raise self.make_error(f"wrote no report; its status is {self._process.returncode}")
+        return self._report_path.read_text()

@@ -13,6 +13,11 @@ NODE_ROLES = ("storage", "metadata")
 DESIGN_STORAGE_COUNT, DESIGN_DELETE_COUNT, DESIGN_WRITER_COUNT = 600, 50_000, 2_000
 STORED_BYTES_PER_WRITE = 13_100 * 1.4
 TARGET_PEAK_PERCENT = 200
+SILENT_PHASE_NAME = f"{TARGET_PEAK_PERCENT}% silent"
+LOAD_STEPS = ("night", "reads", "ramp")
+INTERFACES = ("mounts", "library")
+NIGHT_ROOT, ASSET_ROOT = "/night", "/assets"
+TEXTURE_BYTES = 16 << 20
 
 
 class FleetError(Exception):
@@ -25,6 +30,10 @@ class Host(NamedTuple):
     address: str
     port: int
     rack: str = ""
+
+    def get_listen_address(self) -> str:
+        """Debian resolves a machine's own name to a loopback address, so a name gives 0.0.0.0."""
+        return self.address if self.address.replace(".", "").isdigit() else "0.0.0.0"
 
 
 class Phase(NamedTuple):
@@ -91,8 +100,8 @@ class Plan:
     settings: tuple[str, ...]
     # A divisor of 100, so that the ramp has a step at TARGET_PEAK_PERCENT.
     step_percent: int = 20
-    # Of each generator. Each has the rate of one client, in addition to the clients.
-    mount_count: int = 0
+    # What all clients use: one of INTERFACES.
+    interface: str = "mounts"
 
     def get_hosts(self, *roles: str) -> list[Host]:
         return [host for host in self.hosts if host.role in roles]
@@ -118,6 +127,13 @@ class Plan:
     def get_writer_count(self) -> int:
         return DESIGN_WRITER_COUNT * self.get_storage_count() // DESIGN_STORAGE_COUNT
 
+    def get_silent_names(self) -> list[str]:
+        """Return the nodes that the ramp pauses: one metadata node, and one storage node's rack."""
+        *_, last_host = storage_hosts = self.get_hosts("storage")
+        return [self.get_names("metadata")[-1],
+                *(host.name for host in storage_hosts
+                  if host is last_host or (host.rack and host.rack == last_host.rack))]
+
     def get_start_delay(self) -> int:
         """Return the seconds that all hosts get to receive the start time of a load."""
         return 2 + len(self.hosts) // 100
@@ -127,13 +143,22 @@ class Plan:
 
     def get_phases(self, step: str) -> list[Phase]:
         # Each entry is a name, a duration in units of `phase_seconds`, and a rate in percent.
-        if step == "night":
+        entries: list[tuple[str, float, int]]
+        if step == "floor":
+            entries = [("start", 0.15, 100), ("floor", 0.7, 100)]
+        elif step == "night":
             entries = [("start", 0.5, 100), ("healthy", 1, 100), ("slow", 1, 100),
-                       ("cleanup", 1, 100), ("losses", 1.5, 100)]
+                       ("cleanup", 0.75, 100), ("losses", 1.25, 100)]
+        elif step == "reads":
+            entries = [("start", 0.5, 100), ("merging", 1, 100), ("lookups", 1, 100),
+                       ("texture", 1.25, 100)]
         else:
-            entries = [("start", 0.5, 100)] + [
-                (f"{percent}%", 1 if percent == TARGET_PEAK_PERCENT else 0.4, percent)
-                for percent in range(100, self.peak_percent + 1, self.step_percent)]
+            entries = [("start", 0.5, 100)]
+            for percent in range(100, self.peak_percent + 1, self.step_percent):
+                if percent == TARGET_PEAK_PERCENT:
+                    entries += [(f"{percent}%", 1, percent), (SILENT_PHASE_NAME, 0.5, percent)]
+                else:
+                    entries.append((f"{percent}%", 0.4, percent))
             entries += [("recovery", 0.5, 100), ("recovered", 0.5, 100)]
         phases: list[Phase] = []
         for name, relative_duration, percent in entries:
@@ -142,8 +167,8 @@ class Plan:
             phases.append(Phase(name, begin_second, end_second, self.get_rate(percent)))
         return phases
 
-    def get_night_phase(self, name: str) -> Phase:
-        return next(phase for phase in self.get_phases("night") if phase.name == name)
+    def get_phase(self, step: str, name: str) -> Phase:
+        return next(phase for phase in self.get_phases(step) if phase.name == name)
 
     def get_bytes_per_node(self, step: str) -> float:
         write_count = sum(phase.rate * phase.get_duration() for phase in self.get_phases(step))
@@ -153,7 +178,8 @@ class Plan:
         host_counts = ", ".join(f"{len(self.get_hosts(role))} {role}" for role in MIN_HOST_COUNTS)
         return (f"Hosts: {host_counts}. {self.get_partition_count()} partitions. "
                 f"Settings: {', '.join(self.settings) or 'default'}.\n"
-                f"{self.get_client_count():,} clients, {self.get_rate():,.0f} writes/s, "
-                f"{self.mount_count * len(self.get_hosts('generator')):,} further mounts, "
+                f"{self.get_client_count():,} "
+                f"{'mounts' if self.interface == 'mounts' else 'library clients'}, "
+                f"{self.get_rate():,.0f} writes/s, "
                 f"{self.get_directory_count():,} directories, {self.get_delete_count():,} deletes "
                 f"under {self.get_writer_count():,} writers.")

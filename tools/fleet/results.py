@@ -3,7 +3,7 @@
 import gzip
 import json
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -26,16 +26,17 @@ class HostRecord:
     def get_samples(self, key: str) -> list[Sample]:
         return [sample for sample in self.samples if key in sample]
 
-    def compute_rate(self, key: str, begin_time: float, end_time: float) -> float | None:
-        """Return the mean increase per second of a counter, over the sampled part of the period."""
-        samples = self.get_samples(key)
-        increase = duration = 0.0
-        for first, second in zip(samples, samples[1:]):
+    def compute_rates(self, begin_time: float, end_time: float) -> Sample:
+        """Return each counter's mean increase per second, over its sampled part of the period."""
+        increases: Sample = defaultdict(float)
+        durations: Sample = defaultdict(float)
+        for first, second in zip(self.samples, self.samples[1:]):
             overlap = min(second["time"], end_time) - max(first["time"], begin_time)
-            if overlap > 0:
-                increase += (second[key] - first[key]) * overlap / (second["time"] - first["time"])
-                duration += overlap
-        return increase / duration if duration else None
+            for key in first.keys() & second.keys() if overlap > 0 else ():
+                increases[key] += ((second[key] - first[key]) * overlap
+                                   / (second["time"] - first["time"]))
+                durations[key] += overlap
+        return {key: increase / durations[key] for key, increase in increases.items()}
 
 
 @dataclass
@@ -51,7 +52,7 @@ class StepResult:
     problems: list[str] = field(default_factory=list)
     records: dict[str, HostRecord] = field(default_factory=dict)
     generator_names: list[str] = field(default_factory=list)
-    # The merged reports: "load", "cleanup", "slow" and "verify".
+    # The merged reports: "load", "cleanup", "slow", "lookups", "texture" and "verify".
     reports: dict[str, Report] = field(default_factory=dict)
     # The nodes that did not run at the end of the step.
     down_names: list[str] = field(default_factory=list)
@@ -66,11 +67,35 @@ class StepResult:
         return [host.name for host in self.plan.hosts
                 if host.name not in self.records and host.role != "coordinator"]
 
-    def compute_rates(self, role: str, key: str, phase: Phase) -> dict[str, float]:
-        rates = {name: record.compute_rate(key, self.load_start_time + phase.begin_second,
+    def compute_host_rates(self, role: str, phase: Phase) -> dict[str, Sample]:
+        return {name: record.compute_rates(self.load_start_time + phase.begin_second,
                                            self.load_start_time + phase.end_second)
-                 for name, record in self.get_records(role).items()}
-        return {name: rate for name, rate in rates.items() if rate is not None}
+                for name, record in self.get_records(role).items()}
+
+    def compute_rates(self, role: str, key: str, phase: Phase) -> dict[str, float]:
+        return {name: rates[key] for name, rates in self.compute_host_rates(role, phase).items()
+                if key in rates}
+
+    def compute_total_rates(self, role: str, phase: Phase) -> Sample:
+        """Return the sum over the role's hosts, which is 0 for a key that none has."""
+        totals: Sample = defaultdict(float)
+        for rates in self.compute_host_rates(role, phase).values():
+            for key, rate in rates.items():
+                totals[key] += rate
+        return totals
+
+    def get_phase(self, name: str) -> Phase:
+        return self.plan.get_phase(self.step, name)
+
+    def list_generator_p99s_ms(self, phase: Phase) -> list[float]:
+        return [p99_us / 1e3 for record in self.records.values()
+                if (p99_us := record.values.get("phase_p99_us", {}).get(phase.name))]
+
+    def get_completion_latency(self, report: str, operation: str) -> Report:
+        """Return the histogram of an operation that each client or generator performs once."""
+        summaries = self.reports.get(report, {}).get("summary", {}).values()
+        return next((summary["operations"][operation]["latency"] for summary in summaries
+                     if operation in summary["operations"]), {"count": 0, "buckets": []})
 
     def get_maximum(self, role: str, key: str, end_time: float = float("inf")) -> float | None:
         return max((sample[key] for record in self.get_records(role).values()
@@ -82,15 +107,15 @@ class StepResult:
         return {name: samples[-1] for name in self.down_names if name in self.records
                 if (samples := self.records[name].get_samples("process_cpu_seconds_total"))}
 
-    def get_latency(self, phase: Phase, operation: str, key: str, report: str = "load") -> float:
-        operations = self.reports[report]["summary"][phase.name]["operations"]
+    def get_latency(self, phase: Phase, operation: str, key: str) -> float:
+        operations = self.reports["load"]["summary"][phase.name]["operations"]
         return float(operations[operation]["latency"][key]) if operation in operations else 0
 
     def get_statistics(self, operations: tuple[str, ...],
                        phase: Phase | None = None) -> list[Report]:
         """Return the statistics of `operations` for each second of `phase`, or of the step."""
         seconds = slice(phase.begin_second, phase.end_second) if phase else slice(None)
-        return [statistics for name in ("load", "mounts", "cleanup") if name in self.reports
+        return [statistics for name in ("load", "cleanup") if name in self.reports
                 for interval in self.reports[name]["intervals"][seconds]
                 for operation, statistics in interval["operations"].items()
                 if operation in operations]
@@ -118,7 +143,8 @@ class StepResult:
                 for second, interval in enumerate(intervals) if "delete" in interval["operations"]}
 
     def count_missing_reports(self, name: str) -> int:
-        return len(self.generator_names) - int(self.reports.get(name, {}).get("process_count", 0))
+        report_count = int(self.reports.get(name, {}).get("generator_count", 0))
+        return len(self.generator_names) - report_count
 
     def count_verification_failures(self) -> int:
         return sum(report["verification"]["failure_count"] for report in self.reports.values())
@@ -145,8 +171,10 @@ def load_result(path: Path) -> StepResult:
 
 
 def load_run(output_directory: Path) -> list[StepResult]:
-    """Return the results of the last setup and of the steps after it."""
+    """Return the results of the last setup, the floors just before it, and the steps after it."""
     paths = list_result_paths(output_directory)
     first_index = max((index for index, path in enumerate(paths) if "-setup." in path.name),
                       default=0)
+    while first_index > 0 and "-floor." in paths[first_index - 1].name:
+        first_index -= 1
     return [load_result(path) for path in paths[first_index:]]

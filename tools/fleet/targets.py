@@ -1,58 +1,24 @@
 """Compares the results of a run with the targets."""
 
-from typing import Callable, NamedTuple
+from typing import Callable
 
-from fleet.plan import TARGET_PEAK_PERCENT, Phase
-from fleet.probes import SAMPLE_INTERVAL_SECONDS
+from fleet import latency_targets
+from fleet.formatting import format_counts, format_table
+from fleet.outcomes import (MissingStepError, Outcome, find_last_load, list_load_omissions,
+                            list_slow_omissions)
+from fleet.plan import LOAD_STEPS, SILENT_PHASE_NAME, TARGET_PEAK_PERCENT, Phase
+from fleet.quantities import compute_metadata_load
 from fleet.results import WRITE_OPERATIONS, StepResult
-from fleet.summary import compute_metadata_load, format_counts, format_list, format_table
+from fleet.sampler import SAMPLE_INTERVAL_SECONDS
 
 FINAL_LOSS_COUNT = 4
 # Arrivals are random, and the writes to deleted files are not acknowledged.
 MIN_GOODPUT_FRACTION = 0.97
 
 
-class Outcome(NamedTuple):
-    measurement: str
-    # None if the measurement has no limit.
-    is_met: bool | None
-    # What the run lacked. With any, a target can be missed but not met.
-    omissions: list[str] = []
-
-    def get_verdict(self) -> str:
-        if self.is_met is False:
-            return "**missed**"
-        if self.omissions:
-            return f"**incomplete**: {format_list(dict.fromkeys(self.omissions))}"
-        return "met" if self.is_met else "-"
-
-
-class MissingStepError(Exception):
-    """The run has no result of the step that the argument names."""
-
-
-def find_last_load(run: list[StepResult], step: str) -> StepResult:
-    for result in reversed(run):
-        if result.step == step and "load" in result.reports:
-            return result
-    raise MissingStepError(step)
-
-
-def list_load_omissions(result: StepResult) -> list[str]:
-    names = ["load", "cleanup"] if result.step == "night" else ["load"]
-    if result.plan.mount_count:
-        names.append("mounts")
-    return [f"{count} {name} reports of the {result.step} are missing" for name in names
-            if result.load_start_time and (count := result.count_missing_reports(name))]
-
-
-def list_slow_omissions(night: StepResult) -> list[str]:
-    return [] if "slow" in night.reports else ["no delays were injected"]
-
-
 def list_loss_omissions(night: StepResult) -> list[str]:
     # A node stops up to one interval after its last sample. One more interval of load must follow.
-    end_time = night.load_start_time + night.plan.get_night_phase("losses").end_second
+    end_time = night.load_start_time + night.get_phase("losses").end_second
     losses = {name: sample for name, sample in night.get_losses().items()
               if night.load_start_time < sample["time"] < end_time - 2 * SAMPLE_INTERVAL_SECONDS}
     conditions = {"leader": any(sample.get("raft_leaders") for sample in losses.values()),
@@ -80,48 +46,11 @@ def check_night_failures(run: list[StepResult]) -> Outcome:
                    f"{goodput:,.0f}/s of {night.plan.get_rate():,.0f}/s", not errors, omissions)
 
 
-def check_night_latency(run: list[StepResult]) -> Outcome:
-    night = find_last_load(run, "night")
-    latencies = {phase.name: night.get_latency(phase, "write", "p99_us") / 1e3
-                 for phase in night.plan.get_phases("night")}
-    return Outcome(", ".join(f"{name} {value:.0f} ms" for name, value in latencies.items()),
-                   all(0 < value < 100 for value in latencies.values()), list_load_omissions(night))
-
-
-def check_slow_latency(run: list[StepResult]) -> Outcome:
-    night = find_last_load(run, "night")
-    slow_us, healthy_us = (night.get_latency(night.plan.get_night_phase(name), "write", "p99_us")
-                           for name in ("slow", "healthy"))
-    ratio = slow_us / max(1, healthy_us)
-    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.15,
-                   list_load_omissions(night) + list_slow_omissions(night))
-
-
-def get_healthy_p99_us(night: StepResult, report: str = "load") -> float:
-    return night.get_latency(night.plan.get_night_phase("healthy"), "write", "p99_us", report)
-
-
-def check_baseline_latency(run: list[StepResult], baseline_run: list[StepResult] | None) -> Outcome:
-    night = find_last_load(run, "night")
-    if baseline_run is None:
-        return Outcome("-", None)
-    baseline_us = get_healthy_p99_us(find_last_load(baseline_run, "night"))
-    ratio = get_healthy_p99_us(night) / max(1, baseline_us)
-    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.5, list_load_omissions(night))
-
-
-def check_mount_latency(run: list[StepResult]) -> Outcome:
-    night = find_last_load(run, "night")
-    if "mounts" not in night.reports:
-        return Outcome("-", None, list_load_omissions(night))
-    ratio = get_healthy_p99_us(night, "mounts") / max(1, get_healthy_p99_us(night))
-    return Outcome(f"{ratio:.3f} times", 0 < ratio <= 1.2, list_load_omissions(night))
-
-
 def list_run_omissions(run: list[StepResult]) -> list[str]:
     steps = {result.step for result in run if result.load_start_time}
-    return [*(f"no {step}" for step in ("night", "ramp") if step not in steps),
-            *(omission for result in run for omission in list_load_omissions(result))]
+    return [*(f"no {step}" for step in LOAD_STEPS if step not in steps),
+            *(omission for result in run if result.step in LOAD_STEPS
+              for omission in list_load_omissions(result))]
 
 
 def check_deadline(run: list[StepResult]) -> Outcome:
@@ -151,6 +80,15 @@ def check_sustained_rate(ramp: StepResult, phase: Phase) -> Outcome:
 def check_peak(run: list[StepResult]) -> Outcome:
     ramp = find_last_load(run, "ramp")
     return check_sustained_rate(ramp, find_peak_phase(ramp))
+
+
+def check_silent_peak(run: list[StepResult]) -> Outcome:
+    ramp = find_last_load(run, "ramp")
+    outcome = check_sustained_rate(ramp, ramp.get_phase(SILENT_PHASE_NAME))
+    omissions = [f"{name} was not paused" for name in ramp.plan.get_silent_names()
+                 if name not in ramp.down_names
+                 and not (name in ramp.records and ramp.records[name].values.get("was_paused"))]
+    return outcome._replace(omissions=outcome.omissions + omissions)
 
 
 def check_recovery(run: list[StepResult]) -> Outcome:
@@ -213,7 +151,7 @@ def check_backfill_after_losses(run: list[StepResult]) -> Outcome:
 def list_verification_omissions(run: list[StepResult]) -> list[str]:
     """`run` ends with a step "verify"."""
     *earlier_results, verify = run
-    loads = [result for result in run if result.load_start_time]
+    loads = [result for result in run if result.step in LOAD_STEPS and result.load_start_time]
     omissions = [omission for load in loads for omission in list_load_omissions(load)]
     omissions += [f"{name} read nothing back" for load in loads for name in load.generator_names
                   if name not in verify.records
@@ -244,7 +182,7 @@ def check_data(run: list[StepResult]) -> Outcome:
 
 def check_metadata_load(run: list[StepResult], step: str) -> Outcome:
     result = find_last_load(run, step)
-    phase = result.plan.get_night_phase("healthy") if step == "night" else find_peak_phase(result)
+    phase = result.get_phase("healthy") if step == "night" else find_peak_phase(result)
     core_count, ratio = compute_metadata_load(result, phase)
     return Outcome(f"{ratio:.2f} times; {core_count:.1f} cores in all at "
                    f"{result.get_goodput(phase):,.0f} writes/s", ratio <= 1.5,
@@ -254,14 +192,11 @@ def check_metadata_load(run: list[StepResult], step: str) -> Outcome:
 def format_targets(run: list[StepResult], baseline_run: list[StepResult] | None) -> str:
     checks: dict[str, Callable[[list[StepResult]], Outcome]] = {
         "No failed write in any phase of the night": check_night_failures,
-        "p99 under 100 ms": check_night_latency,
-        "p99 with slow nodes within 1.15 times of healthy": check_slow_latency,
-        "Healthy p99 within 1.5 times of the baseline":
-            lambda run: check_baseline_latency(run, baseline_run),
-        "p99 through mounts within 1.2 times of the library": check_mount_latency,
+        **latency_targets.list_checks(baseline_run),
         "No answer after 2 s at any rate": check_deadline,
         "No `outcome_unknown` at any rate": check_unknown_outcomes,
         "Twice the night's rate sustained": check_peak,
+        "The same with a silent storage rack and metadata node": check_silent_peak,
         "The night's rate is sustained again after the ramp": check_recovery,
         "Highest rate per node with no failed write: 85% of the baseline":
             lambda run: check_highest_rate(run, baseline_run),
@@ -279,4 +214,4 @@ def format_targets(run: list[StepResult], baseline_run: list[StepResult] | None)
         except MissingStepError as error:
             outcome = Outcome("-", None, [f"no {error}"])
         rows.append([target, outcome.measurement, outcome.get_verdict()])
-    return "\n".join(["# Fleet run", "", run[0].plan.format_description(), *format_table(rows)])
+    return "\n".join(["# Fleet run", "", run[-1].plan.format_description(), *format_table(rows)])

@@ -106,6 +106,7 @@ Task<Result<void>> run_cleanup(Benchmark& benchmark, CleanupOptions options) {
   co_await benchmark.run_timed_phase("baseline", options.baseline_seconds);
 
   co_await benchmark.get_timeline().begin_phase("cleanup");
+  const TimePoint cleanup_start_time = benchmark.get_loop().get_time();
   co_await deleters->process_items(
       files.size(), options.delete_concurrency,
       [&](Worker& worker, Target& client, size_t index) -> Task<void> {
@@ -114,6 +115,10 @@ Task<Result<void>> run_cleanup(Benchmark& benchmark, CleanupOptions options) {
           scratch_files[index].delete_state = DeleteState::kAcknowledged;
         }
       });
+  co_await deleters->run_on_workers([&](Worker& worker) -> Task<void> {
+    worker.recorder.record_success("delete_all", cleanup_start_time);
+    co_return;
+  });
   benchmark.get_timeline().end_phase(/*round_up=*/true);
   const double longest_interval_seconds = 1.5 * options.write_interval_seconds;
   co_await benchmark.run_timed_phase(

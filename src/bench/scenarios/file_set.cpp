@@ -12,12 +12,14 @@ Task<Result<void>> create_file_set(Benchmark& benchmark, FileSetOptions options,
   Result<void> first_error;
   co_await benchmark.get_workers().process_items(
       options.file_count, options.concurrency,
-      [&](Worker& worker, Target& client, size_t) -> Task<void> {
+      [&](Worker& worker, Target& client, size_t index) -> Task<void> {
         if (has_failed) co_return;
         EventLoop& loop = worker.loop;
-        TrackedFile file(worker, benchmark.get_directories().choose_new_file(
-                                     loop.get_random_engine(), "data", options.write_bytes,
-                                     options.write_bytes));
+        TrackedFile file(worker, options.choose_file
+                                     ? options.choose_file(index)
+                                     : benchmark.get_directories().choose_new_file(
+                                           loop.get_random_engine(), "data", options.write_bytes,
+                                           options.write_bytes));
         Result<void> result =
             co_await file.create(use_auditors ? *worker.auditor : client, loop.get_time());
         for (uint32_t i = 0; result && i < options.writes_per_file; ++i) {

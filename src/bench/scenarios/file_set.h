@@ -10,6 +10,9 @@ struct FileSetOptions {
   uint32_t write_bytes = kRecordHeaderBytes;
   // Files in progress.
   size_t concurrency = 64;
+  // Returns the path and content of file `index`, on any thread. If it is unset, the files get
+  // random names and records of `write_bytes`.
+  std::function<ExpectedFile(size_t index)> choose_file;
 };
 
 // Creates and writes files, which become the first elements of Benchmark::get_files(). They are

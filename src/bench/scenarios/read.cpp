@@ -7,14 +7,6 @@
 namespace quorumfs::bench {
 namespace {
 
-Task<bool> read_records(Worker& worker, TargetFile& file, const ExpectedFile& expected) {
-  for (uint32_t sequence = 0; sequence < expected.write_count; ++sequence) {
-    const uint64_t offset = uint64_t{sequence} * expected.content.max_record_bytes;
-    if (!co_await read_record(worker, file, expected, sequence, offset)) co_return false;
-  }
-  co_return true;
-}
-
 Task<void> read_file_once(Worker& worker, Target& client, const ExpectedFile& expected) {
   const TimePoint start_time = worker.loop.get_time();
   const Target::OpenResult file = co_await client.open_file(expected.path, WriteAccess::kNone);
