@@ -19,6 +19,11 @@ target_precompile_headers(quorumfs_precompiled_header PRIVATE
 # hash it. It hashes this constant instead, and each header that a source file includes.
 set_target_properties(quorumfs_precompiled_header PROPERTIES CXX_COMPILER_LAUNCHER "")
 file(CONFIGURE OUTPUT CMakeFiles/quorumfs_precompiled_header.dir/cmake_pch.hxx.pch.sum CONTENT "1\n")
+# Clang refuses the header after an upgrade of a package. Ninja would not rebuild it, because the
+# package's files keep their old modification times.
+set_source_files_properties(
+  ${PROJECT_BINARY_DIR}/CMakeFiles/quorumfs_precompiled_header.dir/cmake_pch.hxx.cxx
+  PROPERTIES OBJECT_DEPENDS /var/lib/dpkg/status)
 # CMake's default passes the path through -Xclang, where ccache does not make it relative.
 set(CMAKE_CXX_COMPILE_OPTIONS_USE_PCH -include-pch <PCH_FILE>)
 
