@@ -9,6 +9,8 @@ import re
 
 import pytest
 
+pytest_plugins = ["longest_first", "repetition", "worker_isolation"]
+
 # Properties of the hardware and the kernel's release, which .ci/run cannot install.
 EXPECTED_SKIP_PATTERNS = (r"need 16 cores", r"Linux \d", r"for x86", r"no 32-bit program")
 # The set-up of a test has missed the interval in which its fault must occur.
@@ -34,12 +36,3 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(hookwrapper=True)
 def pytest_make_collect_report():
     fail_unexpected_skip((yield).get_result())
-
-
-def pytest_collection_modifyitems(items):
-    """Spread the long compatibility tests, because each worker gets consecutive tests."""
-    long_items = [item for item in items if item.path.parent.name == "compatibility"]
-    items[:] = [item for item in items if item not in long_items]
-    stride = len(items) * 3 // 4 // (len(long_items) + 1) + 1
-    for index, item in enumerate(long_items):
-        items.insert(index * stride, item)

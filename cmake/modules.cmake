@@ -28,6 +28,6 @@ function(add_quorumfs_test name)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH layer_directory)
   cmake_path(GET layer_directory FILENAME layer)
   add_dependencies(${layer}_tests ${name}_test)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${layer})
 endfunction()
