@@ -7,6 +7,7 @@
 #include "cluster/map_update.h"
 #include "cluster/methods.h"
 #include "common/log.h"
+#include "rpc/peer_release.h"
 
 namespace quorumfs {
 namespace {
@@ -43,12 +44,27 @@ MapSubscriber::MapSubscriber(RpcClient& rpc_client, ClusterView& view,
 }
 
 Task<Result<void>> MapSubscriber::wait_for_map(Deadline deadline) {
-  if (co_await view_.get_change_queue().wait_until(
-          [this] { return view_.get_map()->version() != 0 || view_.get_revocation(); }, deadline)) {
-    co_return check_own_access(rpc_client_, view_);
+  const auto has_map = [this] { return view_.get_map()->version() != 0 || view_.get_revocation(); };
+  if (!co_await view_.get_change_queue().wait_until(has_map, deadline)) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "none of the {} seeds returned a cluster map ({})", seed_addresses_.size(),
+                         latest_failure_);
   }
-  co_return make_error(ErrorCode::kUnavailable, "none of the {} seeds returned a cluster map ({})",
-                       seed_addresses_.size(), latest_failure_);
+  QFS_CO_RETURN_IF_ERROR(check_own_access(rpc_client_, view_));
+  // After the upgrade of a stopped cluster, the map has a node's old release until its heartbeat.
+  co_await view_.get_change_queue().wait_until([this] { return check_node_releases().has_value(); },
+                                               deadline);
+  co_return check_node_releases();
+}
+
+// Without a controller, the map's releases can be outdated for an unlimited time.
+Result<void> MapSubscriber::check_node_releases() const {
+  if (!is_map_confirmed_) return {};
+  for (const proto::NodeRecord& node : view_.get_map()->nodes()) {
+    if (node.state() == proto::NODE_STATE_UP)
+      QFS_RETURN_IF_ERROR(check_peer_release(node.name(), node.program_version()));
+  }
+  return {};
 }
 
 void MapSubscriber::accept_unconfirmed_map() {
@@ -62,6 +78,7 @@ void MapSubscriber::accept_unconfirmed_map() {
 
 Result<void> MapSubscriber::apply_update(const std::string& source_address,
                                          proto::ClusterMapUpdate update) {
+  is_map_confirmed_ = update.is_confirmed();
   if (view_.get_map()->version() != 0 || update.map().version() == 0 || update.is_confirmed() ||
       accepts_unconfirmed_map_) {
     return apply_map_update(view_, std::move(update));

@@ -33,7 +33,7 @@ class MapSubscriber {
 
   // Succeeds once the view has a map.
   // Errors: kUnavailable at `deadline`, with the cause of the latest failed request;
-  // that of check_own_access().
+  // that of check_own_access(); that of check_peer_release() for a node that is up at `deadline`.
   Task<Result<void>> wait_for_map(Deadline deadline);
   // Takes the first map from the cluster with the most seeds that have answered, or else from the
   // next one to answer. For commands that diagnose or repair a cluster without a controller.
@@ -45,6 +45,7 @@ class MapSubscriber {
     proto::ClusterMapUpdate newest_update;
   };
 
+  Result<void> check_node_releases() const;
   Result<void> apply_update(const std::string& source_address, proto::ClusterMapUpdate update);
   void record_revocation(const Peer& source, const Error& refusal);
   bool is_eligible_source(NodeId node_id) const;
@@ -67,6 +68,7 @@ class MapSubscriber {
   // The seeds that have called this client's credential revoked.
   std::set<std::string> refusing_seed_addresses_;
   bool accepts_unconfirmed_map_ = false;
+  bool is_map_confirmed_ = false;
   TaskScope scope_;
 };
 

@@ -89,6 +89,8 @@ class StateDecoder {
     return make_error(ErrorCode::kProtocolError,
                       "the state is truncated, or is that of a later release");
   }
+  // Returns how many members the state has for the next value, which has get_state_fields().
+  size_t peek_field_count() const { return StateDecoder(bytes_).decode_number(); }
 
  private:
   void require_condition(bool condition) {

@@ -293,15 +293,6 @@ Task<Result<std::string>> MutationHandler::propose_attempt(proto::PartitionComma
       mutation.has_set_attributes() && leader != nullptr &&
       leader->get_read_lease_grantor().is_only_holder(inode_id, mutation.session().client_id()));
   if (!command.keeps_read_leases()) co_await partition_.recall_read_leases(command, deadline);
-  const auto check_recreation = [&] {
-    return write_once_guard_.check_recreation(partition_.get_tables(), mutation);
-  };
-  while (has_error(check_recreation(), ErrorCode::kUnavailable) &&
-         runtime_.get_time() + kLockWaitMargin < deadline) {
-    co_await runtime_.sleep_for(kMinConflictDelay);
-  }
-  QFS_CO_RETURN_IF_ERROR(check_recreation());
-  const std::shared_ptr<void> unlink = write_once_guard_.track_unlink(mutation);
   complete_command(command, targets);
   std::string encoded_command = encode_partition_command(command);
   if (command.keeps_read_leases()) {

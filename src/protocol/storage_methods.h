@@ -38,7 +38,6 @@ inline constexpr Method<proto::SurveyDamageRequest, proto::SurveyDamageResponse>
 
 inline constexpr Method<proto::CountFragmentsRequest, proto::CountFragmentsResponse>
     kCountFragments{209, "count_fragments", Access::kClient};
-// Only nodes that support kCorrectionsFeature have it.
 inline constexpr Method<proto::DiscardBlocksRequest, proto::Empty> kDiscardBlocks{
     210, "discard_blocks", Access::kNode};
 

@@ -11,6 +11,7 @@
 #include "rpc/datagram_listener.h"
 #include "rpc/error_record.h"
 #include "rpc/frame_connection.h"
+#include "rpc/peer_release.h"
 
 namespace quorumfs {
 namespace {
@@ -119,14 +120,17 @@ struct RpcServer::State {
           ->close({ErrorCode::kProtocolError, fmt::format("malformed hello of {} bytes (limit {})",
                                                           message.size(), kMaxHelloBytes)});
     }
+    if (const Result<void> result = check_peer_release("a peer", hello.version()); !result)
+      QFS_LOG_WARNING("{}", result.error().message);
     update_version_refusal(connection_id, hellos[connection_id] = std::move(hello));
   }
 
   void update_version_refusal(uint64_t connection_id, const proto::ConnectionHello& hello) {
     version_refusals.erase(connection_id);
-    if (!cluster_version) return;
-    const Result<void> result = check_program_version(
-        hello.has_client_name() ? "this client" : "this node", hello.version(), *cluster_version);
+    const std::string_view name = hello.has_client_name() ? "this client" : "this node";
+    Result<void> result = check_peer_release(name, hello.version());
+    if (result && cluster_version)
+      result = check_program_version(name, hello.version(), *cluster_version);
     if (!result) version_refusals.emplace(connection_id, result.error());
   }
 

@@ -84,12 +84,6 @@ Task<bool> FrozenFiles::verify_pages(std::shared_ptr<MountNode> node) {
   co_return node->mapping.has_final_pages;
 }
 
-void FrozenFiles::release_legacy_writers() {
-  legacy_repetitions_.clear();
-  for (const auto& [thread_id, handle] : std::exchange(legacy_writers_, {}))
-    context_.client.get_writer_registry().remove_writer(handle);
-}
-
 // mmap(2) sends no request, and no call that programs check would report a discarded store.
 Failure make_final_contents_error(InodeId inode_id) {
   return make_error(ErrorCode::kNotPermitted,

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <tuple>
 
 #include "fuse/caller/caller_inspector.h"
@@ -24,20 +23,15 @@ class FrozenFiles {
   Task<Result<bool>> prepare_open(pid_t thread_id, std::shared_ptr<MountNode> node, int flags);
   NodeReservations& get_reservations() { return reservations_; }
 
-  // Call it after the state is decoded.
-  void release_legacy_writers();
-  auto get_state_fields() {
-    return std::tie(rollback_epoch_, legacy_repetitions_, legacy_writers_, reservations_);
-  }
+  auto get_state_fields() { return std::tie(rollback_epoch_, unused_, unused_, reservations_); }
 
  private:
   Task<bool> verify_pages(std::shared_ptr<MountNode> node);
 
   MountContext& context_;
   Epoch rollback_epoch_ = 0;
-  // Only in the state of a mount of 0.6.0. Each writer has one count of the WriterRegistry.
-  std::map<pid_t, std::tuple<TimePoint, InodeId, std::optional<SystemCall>>> legacy_repetitions_;
-  std::map<pid_t, FileHandle> legacy_writers_;
+  // Keeps the positions of the later members in the state.
+  int unused_ = 0;
   NodeReservations reservations_;
 };
 

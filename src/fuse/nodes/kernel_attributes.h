@@ -130,7 +130,6 @@ class KernelAttributes {
   // Any reply with attributes can restore the size, although only a refresh confirms that.
   bool has_reply_after_inflation_ = false;
   // Since the file last had no writer, it was opened with O_APPEND or has had an append.
-  // The state of a mount of 0.6.0 lacks it.
   bool has_appender_ = true;
   TimePoint seek_time_;
   // The last one. A takeover waits for all buffered writes and all queries.

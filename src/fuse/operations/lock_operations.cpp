@@ -184,10 +184,6 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   const absl::Cleanup decrement_call_count = [&] {
     if (is_mapped) --context.mapped_lock_call_count;
   };
-  // Nodes of 0.6.0 remove a deleted file that nobody claims, and its locks with it.
-  if (FileClaim& claim = context.open_files.at(open_handle).claim; !claim) {
-    claim = context.client.claim_file(node->handle);
-  }
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
   // Ganesha holds the locks of all workstations, so the loss of one fences only its own file.
   if (context.nfs_gateway.is_server_thread(request.get_caller().pid)) {

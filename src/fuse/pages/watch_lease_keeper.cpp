@@ -9,7 +9,7 @@
 namespace quorumfs {
 namespace {
 
-// Nodes of 0.6.0 do not report theirs.
+// Until a leader has reported its own.
 constexpr Duration kDefaultWatchTimeout = 300ms;
 // A lease expires one interval before the watch timeout, and after no fewer than this many.
 constexpr Duration kCheckInterval = 75ms;
@@ -267,8 +267,7 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   partition.confirmed_interval = std::max(partition.confirmed_interval, send_interval);
   if (response->is_registering()) partition.registering_interval = partition.confirmed_interval;
   partition.response_interval = interval_count_;
-  if (response->watch_timeout_ms() != 0)
-    partition.watch_timeout = response->watch_timeout_ms() * 1ms;
+  partition.watch_timeout = response->watch_timeout_ms() * 1ms;
   update_leases(partition);
   for (const fuse_ino_t node_id : context_.writable_mapping_node_ids) {
     const auto found = partition.leases.find(context_.nodes.get_node(node_id)->handle);

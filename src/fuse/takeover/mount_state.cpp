@@ -8,6 +8,9 @@
 namespace quorumfs {
 namespace {
 
+// That of the MountContext of 0.7.0, whose state has the same format version as that of 0.6.0.
+constexpr size_t kMinContextFieldCount = 16;
+
 struct AnyInitializer {
   template <typename T>
   operator T() const {  // NOLINT(google-explicit-constructor)
@@ -59,10 +62,7 @@ void restore_references(MountContext& context, const FileReferences& references,
   file.node = context.nodes.get_node(references.node_id);
   file.node->writes.sequencer->finish_decoded_groups();
   if (file.claim) file.claim = context.client.claim_file(*file.claim);
-  // The state of 0.6.0 has no writer claims, and does not show which handles can write.
-  if (const FileAttributes& attributes = file.node->kernel_attributes.get_latest();
-      file.writer_claim || (file.node->writer_count > 0 && !attributes.is_write_once &&
-                            !attributes.has_final_contents())) {
+  if (file.writer_claim) {
     file.writer_claim =
         context.client.claim_file({file.node->handle.inode_id, kWriterClaimGeneration});
   }
@@ -110,6 +110,11 @@ void encode_mount_state(MountContext& context, StateEncoder& encoder) {
 Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
   QFS_RETURN_IF_ERROR(context.client.decode_state(decoder));
   QFS_RETURN_IF_ERROR(context.nodes.decode_state(decoder));
+  if (decoder.peek_field_count() < kMinContextFieldCount) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the mount's process has release 0.6.0, expected 0.7.0 or later; unmount it, "
+                      "and mount it again");
+  }
   std::map<uint64_t, FileReferences> references;
   QFS_RETURN_IF_ERROR(decoder.decode_values(context, context.open_files, references,
                                             context.session.get_deferred_requests()));
@@ -119,7 +124,6 @@ Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
     if (call.node) call.node = context.nodes.find_node_by_id(call.node->node_id);
   }
   context.snapshot_nodes.link_decoded_entries();
-  context.frozen_files.release_legacy_writers();
   return {};
 }
 

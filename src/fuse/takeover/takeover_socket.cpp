@@ -128,7 +128,7 @@ Result<Descriptor> connect_to_predecessor(const std::string& mount_point) {
       return connection;
   }
   return make_error(ErrorCode::kNotFound,
-                    "{} has no mount process of 0.6.0 or later with uid={} and with this process's "
+                    "{} has no mount process with uid={} and with this process's "
                     "namespaces and privileges",
                     mount_point, geteuid());
 }

@@ -7,7 +7,6 @@
 #include "metadata/segments/segment_service.h"
 #include "protocol/fragment_layout.h"
 #include "protocol/storage_methods.h"
-#include "rpc/program_version.h"
 
 namespace quorumfs {
 namespace {
@@ -39,9 +38,7 @@ Task<Result<void>> shrink_sealed_ranges(const LeaderContext& context,
 bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord& record) {
   if (record.is_sealed() && record.layout().locations_size() > kShardCount) return false;
   return std::ranges::all_of(record.layout().locations(), [&](const auto& location) {
-    if (!context.is_node_up(location.node_id())) return context.is_node_leaving(location.node_id());
-    return supports_version(context.view.find_node(location.node_id())->program_version(),
-                            kCorrectionsFeature.version);
+    return context.is_node_up(location.node_id()) || context.is_node_leaving(location.node_id());
   });
 }
 
@@ -55,8 +52,6 @@ Task<bool> probe_headroom(const LeaderContext& context) {
     const proto::NodeRecord& node = map->nodes(static_cast<int>(index));
     const std::optional<Peer> peer = context.view.find_peer(node.node_id());
     if (!peer || !is_node_in_service(node) || !node.is_reserve_exhausted()) co_return {};
-    if (!supports_version(node.program_version(), kCorrectionsFeature.version))
-      co_return make_error(ErrorCode::kNotSupported, "the node ignores may_use_headroom");
     QFS_CO_RETURN_IF_ERROR(co_await context.rpc_client.call(
         *peer, kWriteShard, request, context.runtime.get_time() + kProbeTimeout));
     co_return {};

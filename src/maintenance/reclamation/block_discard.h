@@ -8,8 +8,8 @@
 
 namespace quorumfs {
 
-// True if a seal would retire no location, and each node has kDiscardBlocks and is up, or will lose
-// its whole fragment to a relocation.
+// True if a seal would retire no location, and each node is up, or will lose its whole fragment
+// to a relocation.
 bool can_discard_blocks(const LeaderContext& context, const proto::SegmentRecord& record);
 
 // True if 14 storage nodes are in service, and each one without a reserve accepts a probe of its

@@ -1,5 +1,8 @@
 #include "cluster/map_subscriber.h"
+#include "cluster/map_update.h"
+#include "cluster/methods.h"
 #include "protocol/controller_methods.h"
+#include "rpc/rpc_server.h"
 #include "support/result_assertions.h"
 #include "support/simulated_cluster.h"
 
@@ -74,6 +77,31 @@ TEST_F(MapDistributionTest, SubscribersOfPausedNodesMoveOn) {
   const Epoch next_epoch = raise_epoch();
   simulator_.run_for(60s);
   EXPECT_EQ(count_subscribers_below(next_epoch), 0);
+}
+
+TEST_F(MapDistributionTest, NodeOfRelease06RefusesAConnectionOnlyWhileItIsConfirmedAsUp) {
+  start_cluster(30, 1);
+  proto::ClusterMapUpdate update = create_map_update(*subscribers_[0]->view.get_map(), 0);
+  proto::NodeRecord& old_node = *update.mutable_map()->mutable_nodes(3);
+  old_node.mutable_program_version()->set_release("0.6.0");
+  SimulatedHost& host = simulator_.get_host("seed");
+  RpcServer server(host, host.get_network(), 7);
+  server.register_handler(kGetClusterMap,
+                          [&](proto::GetClusterMapRequest request,
+                              RequestContext) -> Task<Result<proto::ClusterMapUpdate>> {
+                            co_await host.sleep_for(request.wait_ms() * 1ms);
+                            co_return update;
+                          });
+  const std::string address = get_value(server.listen("seed:1"));
+  const auto connect = [&](bool is_confirmed, proto::NodeState state) {
+    update.set_is_confirmed(is_confirmed);
+    old_node.set_state(state);
+    Subscriber client(host, {address});
+    return simulator_.run_task(host, client.subscriber.wait_for_map(host.get_time() + 1s));
+  };
+  EXPECT_TRUE(is_error(connect(true, proto::NODE_STATE_UP), ErrorCode::kUnsupportedVersion));
+  EXPECT_TRUE(is_ok(connect(false, proto::NODE_STATE_UP)));
+  EXPECT_TRUE(is_ok(connect(true, proto::NODE_STATE_DOWN)));
 }
 
 TEST_F(MapDistributionTest, NodeWhoseOnlyDiskFailsIsReportedDown) {

@@ -40,6 +40,14 @@ TEST(StateCodecTest, AppendedMemberKeepsItsDefault) {
   EXPECT_EQ(decoded.at(1).added_number, 7);
 }
 
+TEST(StateCodecTest, FieldCountIsThatOfTheEncodedState) {
+  const std::string bytes = encode_state(make_old_state());
+  StateDecoder decoder(bytes);
+  EXPECT_EQ(decoder.peek_field_count(), 4);
+  NewState decoded;
+  EXPECT_TRUE(decoder.decode_values(decoded));
+}
+
 TEST(StateCodecTest, StateOfALaterReleaseIsRefused) {
   OldState decoded;
   EXPECT_FALSE(StateDecoder(encode_state(NewState())).decode_values(decoded));

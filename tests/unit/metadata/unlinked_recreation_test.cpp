@@ -1,5 +1,4 @@
 // The recreation of a frozen file that has no link.
-#include "metadata/write_once_guard.h"
 #include "test_partition.h"
 
 namespace quorumfs {
@@ -78,23 +77,6 @@ TEST(UnlinkedRecreationTest, GivesFileGone) {
     EXPECT_TRUE(has_error(partition.mutate(partition.make_recreation()), ErrorCode::kFileGone));
     EXPECT_EQ(partition.store.count_keys(keys::kRetainedFileTag), 1);
   }
-}
-
-TEST(UnlinkedRecreationTest, LeaderRefusesItBeforeTheFinalization) {
-  FrozenFilePartition partition(kPreviousVersion);
-  WriteOnceGuard guard;
-  proto::MutationRequest recreation = partition.make_recreation();
-  recreation.mutable_session()->set_client_id(TestPartition::kClientId);
-  recreation.mutable_session()->set_sequence(100);
-  const auto check_recreation = [&] {
-    return guard.check_recreation(partition.get_tables(), recreation);
-  };
-  EXPECT_TRUE(check_recreation());
-  std::shared_ptr<void> unlink = guard.track_unlink(partition.make_unlink());
-  EXPECT_TRUE(has_error(check_recreation(), ErrorCode::kUnavailable));
-  get_value(partition.mutate(partition.make_unlink()));
-  unlink.reset();
-  EXPECT_TRUE(has_error(check_recreation(), ErrorCode::kFileGone));
 }
 
 TEST(UnlinkedRecreationTest, EarlierLogEntriesApplyAlikeWithAndWithoutARestart) {

@@ -42,6 +42,22 @@ TEST_F(RpcVersionTest, OlderPeerGetsItsRunningRequestsResultAndIsThenRefused) {
   EXPECT_TRUE(is_error(call_server(old_node), ErrorCode::kUnsupportedVersion));
 }
 
+TEST_F(RpcVersionTest, PeerIsRefusedUnlessItsReleaseIsAtLeast070) {
+  for (const auto& [release, is_accepted] : {std::pair("0.6.0", false),
+                                             {"0.6.12", false},
+                                             {"", false},
+                                             {"0.7.0", true},
+                                             {"0.10.0", true},
+                                             {"1.0.0", true}}) {
+    proto::ConnectionHello hello = make_client_hello("render7", 2);
+    hello.mutable_version()->set_release(release);
+    RpcClient client(host, host.get_network(), hello);
+    const Result<proto::Empty> result = call_server(client);
+    EXPECT_TRUE(is_accepted ? is_ok(result) : is_error(result, ErrorCode::kUnsupportedVersion))
+        << release;
+  }
+}
+
 TEST_F(RpcVersionTest, ListHasEachClientOnceWhileItIsConnectedAndNoNode) {
   RpcClient node(host, host.get_network());
   get_value(call_server(node));
