@@ -38,6 +38,10 @@ Json describe_disks(const proto::NodeStatus& status) {
          {"latency_ms", latency == Duration::zero() ? Json() : to_milliseconds(latency)},
          {"is_stalled", disk.is_probe_running()},
          {"error", disk.error().empty() ? Json() : Json(disk.error())}});
+    disks.back()["is_fast"] = disk.is_fast();
+    if (!disk.is_fast()) continue;
+    disks.back()["capacity_bytes"] = disk.capacity_bytes();
+    disks.back()["used_bytes"] = disk.used_bytes();
   }
   return disks;
 }
@@ -261,6 +265,20 @@ std::vector<std::string> list_problems(const Json& report) {
   return problems;
 }
 
+std::vector<std::string> list_warnings(const proto::ClusterMap& map, const Json& nodes) {
+  std::vector<std::string> warnings = diagnose_rack_layout(map);
+  const auto fast_node_count = std::ranges::count_if(nodes, [](const Json& node) {
+    return std::ranges::any_of(node["disks"],
+                               [](const Json& disk) { return disk["is_fast"] == true; });
+  });
+  if (fast_node_count > 0 && !check_feature(kFastDirectoryFeature, get_cluster_version(map))) {
+    warnings.push_back(fmt::format(
+        "{} nodes do not use their storage.fast_directory before `admin upgrade finalize`",
+        fast_node_count));
+  }
+  return warnings;
+}
+
 // Maps each key of the [experiment] section that is false to the names of those who have set it.
 Json describe_experiments(const ClusterConnection& cluster, const NodeObservations& observations) {
   Json experiments = Json::object();
@@ -336,7 +354,7 @@ Task<Json> collect_status_report(ClusterConnection& cluster, bool covers_latest_
       {"is_writable", space_problems.empty() && count_writable_nodes(nodes) >= kWriteQuorum &&
                           are_partitions_writable(cluster.view, observations)},
       {"problems", nullptr},
-      {"warnings", diagnose_rack_layout(*map)},
+      {"warnings", list_warnings(*map, nodes)},
       {"experiments", describe_experiments(cluster, observations)},
       {"capacity", sum_capacity(nodes, space)},
       {"retention",

@@ -39,14 +39,17 @@ Result<void> parse_field(const std::string& field, HostEntry& host) {
     });
   } else if (key == "directories") {
     host.directories = absl::StrSplit(value, ',');
+  } else if (key == "fast_directory") {
+    host.fast_directory = value;
+    is_valid = is_valid && value.find(',') == std::string::npos;
   } else {
     is_valid = false;
   }
   if (is_valid) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
-      "expected name=NAME, rack=RACK, roles=storage,metadata or directories=PATH,..., "
-      "actual \"{}\"",
+      "expected name=NAME, rack=RACK, roles=storage,metadata, directories=PATH,... or "
+      "fast_directory=PATH, actual \"{}\"",
       field);
 }
 

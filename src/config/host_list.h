@@ -7,7 +7,8 @@
 
 namespace quorumfs {
 
-// One line of a host list: "host[:port] [name=N] [rack=R] [roles=A,B] [directories=D,E]".
+// One line of a host list: "host[:port] [name=N] [rack=R] [roles=A,B] [directories=D,E]
+// [fast_directory=F]".
 // Fields that the line omits are empty, except the address and the name.
 struct HostEntry {
   Address address;
@@ -15,6 +16,7 @@ struct HostEntry {
   std::string rack;
   std::vector<std::string> roles;
   std::vector<std::string> directories;
+  std::string fast_directory;
 };
 
 // Skips empty lines and comments from "#" on. `path` names the source in errors.

@@ -41,14 +41,34 @@ void read_addresses(ConfigReader& reader, NodeOptions& options) {
                  "others cannot connect to a wildcard address; give this machine's host:port");
 }
 
+// The result ends with a slash.
+std::string normalize_directory(const std::string& directory) {
+  return (std::filesystem::path(directory) / "").lexically_normal();
+}
+
 void read_directories(ConfigReader& reader, std::vector<std::string>& directories) {
   reader.read_paths("directories", directories);
   reader.require(!directories.empty(), "directories", "at least one directory is required");
   std::set<std::filesystem::path> distinct_paths;
   for (const std::string& directory : directories) {
-    reader.require(
-        distinct_paths.insert((std::filesystem::path(directory) / "").lexically_normal()).second,
-        "directories", directory + " is listed twice");
+    reader.require(distinct_paths.insert(normalize_directory(directory)).second, "directories",
+                   directory + " is listed twice");
+  }
+}
+
+void read_fast_directory(ConfigReader& reader, NodeConfig& config) {
+  constexpr std::string_view kKey = "storage.fast_directory";
+  std::string text;
+  reader(kKey, text);
+  reader.read_path(kKey, config.fast_directory);
+  if (config.fast_directory.empty()) return;
+  reader.require(text.starts_with('/'), kKey,
+                 fmt::format(R"(expected an absolute path, actual "{}")", text));
+  reader.require(config.options.has_storage_role, kKey,
+                 R"(needs the role "storage"; list the SSD of a metadata node in `directories`)");
+  for (const std::string& directory : config.directories) {
+    const Result<void> result = check_separate_directories(config.fast_directory, directory);
+    if (!result) reader.require(false, kKey, result.error().message);
   }
 }
 
@@ -80,6 +100,23 @@ void read_controller_section(ConfigReader& reader, ControllerOptions& options) {
 
 }  // namespace
 
+std::vector<std::string> NodeConfig::list_all_directories() const {
+  std::vector<std::string> all_directories = directories;
+  if (!fast_directory.empty()) all_directories.push_back(fast_directory);
+  return all_directories;
+}
+
+Result<void> check_separate_directories(const std::string& fast_directory,
+                                        const std::string& data_directory) {
+  const std::string fast_path = normalize_directory(fast_directory);
+  const std::string data_path = normalize_directory(data_directory);
+  if (!fast_path.starts_with(data_path) && !data_path.starts_with(fast_path)) return {};
+  const char* relation = fast_path.size() > data_path.size() ? "is inside" : "contains";
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} {} the data directory {}; expected a separate directory on the SSD",
+                    fast_directory, fast_path == data_path ? "is" : relation, data_directory);
+}
+
 Result<NodeConfig> load_node_config(const std::string& path) {
   QFS_ASSIGN_OR_RETURN(ConfigReader reader, ConfigReader::open_file(path));
   return read_node_config(reader);
@@ -100,6 +137,7 @@ Result<NodeConfig> read_node_config(ConfigReader& reader) {
   reader("max_feature_version", options.max_feature_version);
   require_valid_feature_version(reader, "max_feature_version", options.max_feature_version);
   reader.read_section("storage", options.storage);
+  read_fast_directory(reader, config);
   reader.read_section("replication", options.replication);
   require_valid_section(reader, validate_storage_options(options.storage));
   require_valid_section(reader, validate_replication_options(options.replication));

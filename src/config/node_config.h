@@ -50,13 +50,22 @@ inline constexpr uint64_t kMinNodeMemoryBytes = 16 << 20;
 struct NodeConfig : ConnectionConfig {
   // One per disk.
   std::vector<std::string> directories;
+  // The key storage.fast_directory. Empty without one.
+  std::string fast_directory;
   // The node's part of the machine's memory, from which it sizes its caches.
   uint64_t memory_bytes = 0;
   NodeOptions options;
 
+  // Returns `directories`, followed by the `fast_directory` if there is one.
+  std::vector<std::string> list_all_directories() const;
   // The rest is left to the page cache, which holds the same blocks compressed.
   uint64_t get_block_cache_bytes() const { return memory_bytes / 4; }
 };
+
+// Compares only the text of the absolute paths.
+// Errors: kInvalidArgument if they are equal, or if one contains the other.
+Result<void> check_separate_directories(const std::string& fast_directory,
+                                        const std::string& data_directory);
 
 // Errors: kInvalidArgument, with the file, line and key; system errors.
 Result<NodeConfig> load_node_config(const std::string& path);

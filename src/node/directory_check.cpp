@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "config/node_config.h"
 #include "mount_table/mount_table.h"
 #include "node/node_identity.h"
 
@@ -62,6 +63,28 @@ Result<void> check_disk_is_mounted(const std::string& directory,
   return make_error(ErrorCode::kNotFound,
                     "{} does not exist; mount its disk, or create the directory on a new disk",
                     directory);
+}
+
+Result<void> check_fast_directory(const std::string& fast_directory,
+                                  const std::vector<std::string>& data_directories) {
+  std::error_code error;
+  const fs::path path = fs::canonical(fast_directory, error);
+  if (!error && !fs::is_directory(path, error) && !error)
+    error = std::make_error_code(std::errc::not_a_directory);
+  if (error) {
+    return make_error(ErrorCode::kNotFound,
+                      "storage.fast_directory: {}: {}; mount the SSD, and create the directory",
+                      fast_directory, error.message());
+  }
+  for (const std::string& directory : data_directories) {
+    const fs::path data_path = fs::weakly_canonical(directory, error);
+    if (error) continue;
+    if (const Result<void> result = check_separate_directories(path, data_path); !result) {
+      return make_error(ErrorCode::kInvalidArgument, "storage.fast_directory: {}",
+                        result.error().message);
+    }
+  }
+  return {};
 }
 
 }  // namespace quorumfs

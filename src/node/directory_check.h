@@ -17,4 +17,9 @@ Result<void> check_disk_is_mounted(const std::string& directory,
                                    const std::vector<std::string>& directories,
                                    const std::string& fstab_path = "/etc/fstab");
 
+// Refuses a `fast_directory` that is absent, even for a new node. Blocks.
+// Errors: kNotFound; kInvalidArgument if symbolic links make it overlap a data directory.
+Result<void> check_fast_directory(const std::string& fast_directory,
+                                  const std::vector<std::string>& data_directories);
+
 }  // namespace quorumfs

@@ -61,6 +61,12 @@ Task<Result<void>> Node::start_roles() {
     StorageOptions storage_options = options_.storage;
     storage_options.dead_timeout = options_.controller.dead_timeout;
     storage_options.has_replaced_disk = identity_.has_replaced_disk;
+    for (const NodeDisk& source : environment_.disks) {
+      if (!source.is_fast) continue;
+      // The disks that were left out are null, and come last.
+      const size_t index = std::ranges::find(disks, source.disk) - disks.begin();
+      storage_options.fast_disk_index = std::min(index, disks.size() - 1);
+    }
     QFS_CO_ASSIGN_OR_RETURN(
         storage_, StorageService::open(environment_.runtime, rpc_server_, rpc_client_, view_,
                                        get_node_id(), disks, storage_options));
@@ -328,6 +334,12 @@ Task<Result<proto::NodeStatus>> Node::get_status(proto::GetNodeStatusRequest req
     const auto position = std::ranges::find(identity_.disks, source.disk);
     if (position != identity_.disks.end()) disk = probes[position - identity_.disks.begin()];
     disk.set_directory(source.name);
+    disk.set_is_fast(source.is_fast);
+    if (source.is_fast && storage_) {
+      const StorageStatus storage_status = storage_->get_status();
+      disk.set_capacity_bytes(storage_status.fast_capacity_bytes);
+      disk.set_used_bytes(storage_status.fast_used_bytes);
+    }
     const Result<void> health = source.open_result ? check_disk(source.disk) : source.open_result;
     if (!health) disk.set_error(health.error().message);
   }

@@ -60,10 +60,13 @@ Result<void> check_node_setup(const NodeConfig& config) {
   const auto network = create_secure_network(loop, loop.get_network(), key, config.encrypt);
   QFS_RETURN_IF_ERROR(loop.run_task(check_key_with_seeds(loop, *network, config)));
   QFS_RETURN_IF_ERROR(check_distinct_directories(config.directories));
+  if (!config.fast_directory.empty())
+    QFS_RETURN_IF_ERROR(check_fast_directory(config.fast_directory, config.directories));
+  const std::vector<std::string> directories = config.list_all_directories();
   std::vector<std::unique_ptr<Disk>> open_disks;
   std::vector<NodeDisk> disks;
-  for (const std::string& directory : config.directories) {
-    QFS_RETURN_IF_ERROR(check_disk_is_mounted(directory, config.directories));
+  for (const std::string& directory : directories) {
+    QFS_RETURN_IF_ERROR(check_disk_is_mounted(directory, directories));
     // Opening would create it.
     if (std::error_code ignored; !std::filesystem::exists(directory, ignored)) continue;
     QFS_ASSIGN_OR_RETURN(open_disks.emplace_back(), open_local_disk_without_lock(loop, directory));

@@ -19,6 +19,8 @@ struct NodeDisk {
   std::string name = "disk";
   Result<void> open_result;
   bool is_mount_point = false;
+  // The directory is storage.fast_directory.
+  bool is_fast = false;
 };
 
 struct NodeIdentity {

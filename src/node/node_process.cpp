@@ -168,28 +168,38 @@ Result<void> run_node_process(const NodeConfig& config) {
       .seed_addresses = config.seeds,
       .set_network_delay = [&](Duration delay) { delayed_network.set_delay(delay); },
       .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};
+  const std::vector<std::string> directories = config.list_all_directories();
   const std::vector<Result<void>> probe_results =
-      loop.run_task(probe_directories(loop, config.directories, signals.first));
+      loop.run_task(probe_directories(loop, directories, signals.first));
   if (signals.first.is_set()) return {};
   std::atomic<std::thread::id> startup_thread_id;
   std::vector<std::unique_ptr<Disk>> disks;
-  for (size_t i = 0; i < config.directories.size(); ++i) {
-    const std::string& directory = config.directories[i];
+  // Resolving the path of any other directory could hang.
+  std::vector<std::string> open_directories;
+  for (size_t i = 0; i < directories.size(); ++i) {
+    const std::string& directory = directories[i];
+    const bool is_fast = i == config.directories.size();
+    Result<void> check_result = probe_results[i];
+    if (check_result && is_fast) {
+      check_result = check_fast_directory(directory, open_directories);
+      if (has_error(check_result, ErrorCode::kInvalidArgument)) return check_result;
+    }
     Result<std::unique_ptr<Disk>> disk =
-        probe_results[i]
-            .and_then([&] { return check_disk_is_mounted(directory, config.directories); })
+        check_result.and_then([&] { return check_disk_is_mounted(directory, directories); })
             .and_then([&] { return loop.open_disk(directory); });
-    if (!disk && (has_error(disk, ErrorCode::kBusy) || config.directories.size() == 1)) {
+    const bool is_only_data_disk = !is_fast && config.directories.size() == 1;
+    if (!disk && (has_error(disk, ErrorCode::kBusy) || is_only_data_disk)) {
       return Failure(disk.error());
     }
     if (!disk) QFS_LOG_ERROR("{}", format_error(disk.error()));
     const Result<void> open_result = disk.map([](const auto&) {});
-    if (disk && config.directories.size() > 1) {
+    if (disk) open_directories.push_back(directory);
+    if (disk && directories.size() > 1) {
       disk = add_startup_timeout(std::move(*disk), startup_thread_id, StallDetector::kTimeout);
     }
     disks.push_back(disk ? std::move(*disk) : nullptr);
-    environment.disks.push_back(
-        {disks.back().get(), directory, open_result, open_result && is_mount_point(directory)});
+    environment.disks.push_back({disks.back().get(), directory, open_result,
+                                 open_result && is_mount_point(directory), is_fast});
   }
   return loop.run_task(
       serve_until_stopped(std::move(environment), config, signals, startup_thread_id));

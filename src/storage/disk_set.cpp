@@ -18,11 +18,32 @@ std::vector<FragmentKey> select_keys(const std::vector<FragmentKey>& keys,
 
 }  // namespace
 
+class DiskSet::HolderCursor {
+ public:
+  HolderCursor(const DiskSet& disks, FragmentKey key)
+      : disks_(disks), key_(key), fast_holder_(disks.find_fast_holder(key)) {}
+
+  // Returns null after the last disk.
+  StorageDisk* find_next() {
+    if (fast_holder_ != nullptr) return std::exchange(fast_holder_, nullptr);
+    if (next_index_ == 0) data_holders_ = disks_.find_data_holders(key_);
+    return next_index_ < data_holders_.size() ? data_holders_[next_index_++] : nullptr;
+  }
+
+ private:
+  const DiskSet& disks_;
+  FragmentKey key_;
+  StorageDisk* fast_holder_;
+  DiskList data_holders_;
+  size_t next_index_ = 0;
+};
+
 Result<void> DiskSet::open_disk(Disk& disk, size_t disk_index, NodeId node_id,
                                 FragmentStore::DamageHandler damage_handler) {
-  QFS_ASSIGN_OR_RETURN(
-      auto store, FragmentStore::open(runtime_, disk, disk_index, node_id, options_, directory_,
-                                      std::move(damage_handler)));
+  StorageOptions options = options_;
+  if (disk_index == options.fast_disk_index) options.capacity_bytes = options.fast_capacity_bytes;
+  QFS_ASSIGN_OR_RETURN(auto store, FragmentStore::open(runtime_, disk, disk_index, node_id, options,
+                                                       directory_, std::move(damage_handler)));
   disks_[disk_index] = std::make_unique<StorageDisk>(runtime_, disk, std::move(store));
   return {};
 }
@@ -68,11 +89,25 @@ StorageDisk* DiskSet::find_working_disk(size_t disk_index) const {
   return disk != nullptr && disk->is_working() ? disk : nullptr;
 }
 
-DiskSet::DiskList DiskSet::find_holders(FragmentKey key) const {
+StorageDisk* DiskSet::find_data_disk(size_t disk_index) const {
+  return disk_index == options_.fast_disk_index ? nullptr : find_working_disk(disk_index);
+}
+
+StorageDisk* DiskSet::find_fast_disk() const {
+  return options_.fast_disk_index ? find_working_disk(*options_.fast_disk_index) : nullptr;
+}
+
+StorageDisk* DiskSet::find_fast_holder(FragmentKey key) const {
+  StorageDisk* disk = find_fast_disk();
+  return disk != nullptr && directory_.has_entry(key, disk->get_store().get_disk_index()) ? disk
+                                                                                          : nullptr;
+}
+
+DiskSet::DiskList DiskSet::find_data_holders(FragmentKey key) const {
   DiskList holders;
   directory_.visit_entries(key, [&](FragmentKey entry_key, size_t disk_index) {
     if (entry_key != key) return false;
-    if (StorageDisk* disk = find_working_disk(disk_index)) {
+    if (StorageDisk* disk = find_data_disk(disk_index)) {
       holders.insert(disk->is_stalled() ? holders.end() : holders.begin(), disk);
     }
     return true;
@@ -80,76 +115,39 @@ DiskSet::DiskList DiskSet::find_holders(FragmentKey key) const {
   return holders;
 }
 
-std::vector<std::vector<size_t>> DiskSet::group_by_disk(
-    const std::vector<FragmentKey>& keys) const {
-  std::vector<std::vector<size_t>> key_indexes(disks_.size());
-  for (size_t i = 0; i < keys.size(); ++i) {
-    for (const StorageDisk* disk : find_holders(keys[i])) {
-      key_indexes[disk->get_store().get_disk_index()].push_back(i);
-    }
+Task<void> DiskSet::run_on_holders(const std::vector<FragmentKey>& keys, BatchOperation operation) {
+  std::vector<size_t> fast_indexes;
+  std::vector<size_t> other_indexes;
+  for (size_t i = 0; i < keys.size(); ++i)
+    (find_fast_holder(keys[i]) != nullptr ? fast_indexes : other_indexes).push_back(i);
+  StorageDisk* const fast_disk = find_fast_disk();
+  TaskScope scope(runtime_);
+  scope.spawn(run_on_data_holders(keys, other_indexes, operation));
+  if (!fast_indexes.empty()) {
+    co_await operation(*fast_disk, fast_indexes);
+    co_await run_on_data_holders(keys, fast_indexes, operation);
   }
-  return key_indexes;
+  co_await scope.join();
 }
 
-Result<StorageDisk*> DiskSet::choose_new_disk() {
-  QFS_RETURN_IF_ERROR(check_health());
-  // If every disk is full, any of them refuses the write.
-  StorageDisk* chosen_disk = nullptr;
-  for (const SpaceClass space_class :
-       {SpaceClass::kClient, SpaceClass::kRepair, SpaceClass::kReserve}) {
-    for (const bool is_stalled : {false, true}) {
-      uint64_t total_bytes = 0;
-      for (size_t i = 0; i < disks_.size(); ++i) {
-        StorageDisk* disk = find_working_disk(i);
-        if (disk == nullptr || disk->is_stalled() != is_stalled) continue;
-        const uint64_t bytes = disk->get_store().get_space().get_available_bytes(space_class);
-        total_bytes += bytes;
-        if (bytes == total_bytes || runtime_.get_random_below(total_bytes) < bytes) {
-          chosen_disk = disk;
-        }
-      }
-      if (total_bytes > 0) return chosen_disk;
-    }
+Task<void> DiskSet::run_on_data_holders(const std::vector<FragmentKey>& keys,
+                                        const std::vector<size_t>& indexes,
+                                        BatchOperation operation) {
+  std::vector<std::vector<size_t>> disk_key_indexes(disks_.size());
+  for (const size_t index : indexes) {
+    for (const StorageDisk* disk : find_data_holders(keys[index]))
+      disk_key_indexes[disk->get_store().get_disk_index()].push_back(index);
   }
-  return chosen_disk;
-}
-
-Result<StorageDisk*> DiskSet::choose_write_disk(FragmentKey key, uint64_t length,
-                                                SpaceClass space_class) {
-  const DiskList holders = find_holders(key);
-  const auto has_space = [&](const StorageDisk* disk) {
-    return disk->get_store().get_space().has_space(length, space_class);
-  };
-  if (const auto holder = std::ranges::find_if(holders, has_space); holder != holders.end()) {
-    return *holder;
-  }
-  QFS_ASSIGN_OR_RETURN(StorageDisk* const new_disk, choose_new_disk());
-  if (has_space(new_disk)) return new_disk;
-  for (size_t i = 0; i < disks_.size(); ++i) {
-    StorageDisk* disk = find_working_disk(i);
-    if (disk != nullptr && has_space(disk)) return disk;
-  }
-  return holders.empty() ? new_disk : holders.front();
-}
-
-// Nothing suspends between the choice of a new fragment's disk and the addition of its first bytes,
-// so concurrent writes agree on the disk.
-Task<Result<void>> DiskSet::write_bytes(FragmentKey key, DataPiece piece, SpaceClass space_class,
-                                        Deadline deadline) {
-  QFS_CO_ASSIGN_OR_RETURN(StorageDisk* const disk,
-                          choose_write_disk(key, piece.bytes.size(), space_class));
-  co_return co_await disk->write_bytes(key, std::move(piece), space_class, deadline);
-}
-
-Task<Result<void>> DiskSet::probe_write_path(SpaceClass space_class, Deadline deadline) {
-  QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk, choose_new_disk());
-  co_return co_await disk->get_store().probe_write_path(space_class, deadline);
+  co_await run_concurrently(disks_.size(), [&](size_t disk_index) -> Task<void> {
+    if (disk_key_indexes[disk_index].empty()) co_return;
+    co_await operation(*disks_[disk_index], disk_key_indexes[disk_index]);
+  });
 }
 
 Task<Result<void>> DiskSet::wait_until_durable(FragmentKey key, RangeSet ranges,
                                                Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(check_health());
-  for (StorageDisk* disk : find_holders(key)) {
+  for (HolderCursor holders(*this, key); StorageDisk* disk = holders.find_next();) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
     FragmentStore& store = disk->get_store();
@@ -166,9 +164,21 @@ Task<Result<void>> DiskSet::wait_until_durable(FragmentKey key, RangeSet ranges,
 
 Task<Result<Buffer>> DiskSet::read_ranges(FragmentKey key, RangeSet ranges, CacheMode cache_mode,
                                           Deadline deadline) {
-  const DiskList holders = find_holders(key);
+  if (find_fast_holder(key) != nullptr)
+    return read_from_fast_disk(key, std::move(ranges), cache_mode, deadline);
+  const DiskList holders = find_data_holders(key);
   if (holders.size() != 1) return read_from_copies(key, std::move(ranges), cache_mode, deadline);
   return holders.front()->read_ranges(key, std::move(ranges), cache_mode, deadline);
+}
+
+Task<Result<Buffer>> DiskSet::read_from_fast_disk(FragmentKey key, RangeSet ranges,
+                                                  CacheMode cache_mode, Deadline deadline) {
+  if (StorageDisk* disk = find_fast_holder(key);
+      disk != nullptr && find_data_holders(key).empty()) {
+    Result<Buffer> bytes = co_await disk->read_ranges(key, ranges, cache_mode, deadline);
+    if (!has_error(bytes, ErrorCode::kRangeMissing)) co_return bytes;
+  }
+  co_return co_await read_from_copies(key, std::move(ranges), cache_mode, deadline);
 }
 
 Task<Result<Buffer>> DiskSet::read_from_copies(FragmentKey key, RangeSet ranges,
@@ -176,15 +186,18 @@ Task<Result<Buffer>> DiskSet::read_from_copies(FragmentKey key, RangeSet ranges,
   QFS_CO_RETURN_IF_ERROR(check_health());
   std::vector<DataPiece> pieces;
   RangeSet missing_ranges = ranges;
-  for (StorageDisk* disk : find_holders(key)) {
+  for (HolderCursor holders(*this, key); StorageDisk* disk = holders.find_next();) {
     if (missing_ranges.empty()) break;
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
     const RangeSet part = missing_ranges.get_intersection(fragment->get_ranges())
                               .get_difference(fragment->unreadable_blocks);
-    QFS_CO_ASSIGN_OR_RETURN(const Buffer bytes,
-                            co_await disk->read_ranges(key, part, cache_mode, deadline));
-    std::ranges::move(split_into_pieces(part, bytes), std::back_inserter(pieces));
+    if (part.empty()) continue;
+    const Result<Buffer> bytes = co_await disk->read_ranges(key, part, cache_mode, deadline);
+    // The fragment may have left this disk during the read.
+    if (has_error(bytes, ErrorCode::kRangeMissing)) continue;
+    QFS_CO_RETURN_IF_ERROR(bytes);
+    std::ranges::move(split_into_pieces(part, *bytes), std::back_inserter(pieces));
     missing_ranges.remove(part);
   }
   if (!missing_ranges.empty()) co_return make_missing_range_error(key, *missing_ranges.begin());
@@ -201,7 +214,7 @@ Task<Result<Buffer>> DiskSet::read_from_copies(FragmentKey key, RangeSet ranges,
 Task<Result<RangeSet>> DiskSet::get_present_ranges(FragmentKey key, Deadline deadline) {
   QFS_CO_RETURN_IF_ERROR(check_health());
   RangeSet ranges;
-  for (StorageDisk* disk : find_holders(key)) {
+  for (HolderCursor holders(*this, key); StorageDisk* disk = holders.find_next();) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
     ranges.add(fragment->get_ranges().get_difference(fragment->unreadable_blocks));
@@ -212,14 +225,13 @@ Task<Result<RangeSet>> DiskSet::get_present_ranges(FragmentKey key, Deadline dea
 Task<Result<std::vector<std::optional<RangeSet>>>> DiskSet::get_durable_ranges(
     std::vector<FragmentKey> keys, bool is_index_only, size_t max_range_count, Deadline deadline) {
   std::vector<std::optional<RangeSet>> answers(keys.size(), RangeSet());
-  const auto key_indexes = group_by_disk(keys);
   size_t range_count = 0;
-  co_await run_concurrently(disks_.size(), [&](size_t disk_index) -> Task<void> {
+  co_await run_on_holders(keys, [&](StorageDisk& disk, const auto& indexes) -> Task<void> {
     constexpr size_t kBatchSize = 256;
-    for (const auto& batch : split_into_batches(key_indexes[disk_index], kBatchSize)) {
+    for (const auto& batch : split_into_batches(indexes, kBatchSize)) {
       if (range_count > max_range_count) co_return;
-      const auto ranges = co_await disks_[disk_index]->get_durable_ranges(select_keys(keys, batch),
-                                                                          is_index_only, deadline);
+      const auto ranges =
+          co_await disk.get_durable_ranges(select_keys(keys, batch), is_index_only, deadline);
       for (size_t i = 0; i < batch.size(); ++i) {
         std::optional<RangeSet>& answer = answers[batch[i]];
         if (!ranges || !(*ranges)[i]) answer.reset();
@@ -261,7 +273,7 @@ bool DiskSet::request_rereads() {
 }
 
 Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadline deadline) {
-  for (StorageDisk* disk : find_holders(key)) {
+  for (HolderCursor holders(*this, key); StorageDisk* disk = holders.find_next();) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer fragment,
                             co_await disk->load_fragment(key, deadline));
     const RangeSet blocks = get_overlapping_blocks(fragment->get_ranges().get_intersection(ranges));
@@ -272,19 +284,15 @@ Task<Result<void>> DiskSet::drop_blocks(FragmentKey key, RangeSet ranges, Deadli
 }
 
 Task<Result<void>> DiskSet::discard_blocks(FragmentKey key, RangeSet blocks, Deadline deadline) {
-  for (StorageDisk* disk : find_holders(key))
+  for (HolderCursor holders(*this, key); StorageDisk* disk = holders.find_next();)
     QFS_CO_RETURN_IF_ERROR(co_await disk->discard_blocks(key, blocks, deadline));
   co_return check_health();
 }
 
 Task<Result<void>> DiskSet::delete_fragments(std::vector<FragmentKey> keys, Deadline deadline) {
-  const auto key_indexes = group_by_disk(keys);
   Result<void> outcome;
-  co_await run_concurrently(disks_.size(), [&](size_t disk_index) -> Task<void> {
-    if (key_indexes[disk_index].empty()) co_return;
-    StorageDisk& disk = *disks_[disk_index];
-    Result<void> result =
-        co_await disk.delete_fragments(select_keys(keys, key_indexes[disk_index]), deadline);
+  co_await run_on_holders(keys, [&](StorageDisk& disk, const auto& indexes) -> Task<void> {
+    Result<void> result = co_await disk.delete_fragments(select_keys(keys, indexes), deadline);
     if (!result && disk.is_working()) outcome = std::move(result);
   });
   QFS_CO_RETURN_IF_ERROR(outcome);

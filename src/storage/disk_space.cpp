@@ -90,9 +90,9 @@ uint64_t DiskSpace::get_reserve_bytes() const {
                                options_.reserved_percent / 100);
 }
 
-bool DiskSpace::is_reserve_exhausted() const {
-  return get_free_bytes() < get_shard_length(kMaxStripeLength) &&
-         get_free_bytes() <= get_reserve_bytes() / 4;
+bool DiskSpace::is_reserve_exhausted(uint64_t pending_bytes) const {
+  const uint64_t free_bytes = subtract_saturating(get_free_bytes(), pending_bytes);
+  return free_bytes < get_shard_length(kMaxStripeLength) && free_bytes <= get_reserve_bytes() / 4;
 }
 
 bool DiskSpace::has_space(uint64_t length, SpaceClass space_class) const {

@@ -38,8 +38,9 @@ class DiskSpace {
   // A client write may end inside the reserve, so that a disk is full for all lengths at once.
   // With kHeadroom, the `length` 0 of a probe stands for the largest shard.
   bool has_space(uint64_t length, SpaceClass space_class) const;
-  // True if the free space is below the largest shard, and at most a quarter of the reserve.
-  bool is_reserve_exhausted() const;
+  // True if the free space is below the largest shard, and at most a quarter of the reserve,
+  // once `pending_bytes` more are stored.
+  bool is_reserve_exhausted(uint64_t pending_bytes) const;
 
  private:
   uint64_t get_reserve_bytes() const;

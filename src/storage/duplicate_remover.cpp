@@ -8,9 +8,8 @@ constexpr Duration kDiskTimeout = 1min;
 constexpr size_t kPageLength = 4096;
 
 bool contains_copy(const StorageDisk& disk, const Fragment& fragment, const Fragment& copy) {
-  const RangeSet ranges =
-      disk.get_store().get_durable_ranges(fragment).get_difference(fragment.unreadable_blocks);
-  return disk.is_working() && copy.get_ranges().get_difference(ranges).empty();
+  return disk.is_working() &&
+         copy.get_ranges().get_difference(disk.get_readable_ranges(fragment)).empty();
 }
 
 // Returns false if `kept_disk` lacks some bytes of the copy on `other_disk`.
@@ -43,7 +42,7 @@ Task<bool> remove_duplicates(Runtime& runtime, DiskSet& disks, BackgroundPacer& 
     const auto keys = disks.list_fragments(first, UINT64_MAX, kPageLength);
     if (!keys) co_return false;
     for (const FragmentKey key : *keys) {
-      DiskSet::DiskList holders = disks.find_holders(key);
+      DiskSet::DiskList holders = disks.find_data_holders(key);
       std::ranges::sort(holders, std::greater(), get_free_bytes);
       for (size_t i = 1; i < holders.size(); ++i) {
         Result<bool> result = co_await remove_copy(runtime, pacer, key, *holders[0], *holders[i]);

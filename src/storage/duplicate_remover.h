@@ -4,8 +4,8 @@
 
 namespace quorumfs {
 
-// Deletes the copy of a fragment whose bytes another disk of the node also holds, after reading
-// them there. Such copies remain when an absent or hung disk returns. Never returns.
+// Deletes the copy of a fragment whose bytes another data disk of the node also holds, after
+// reading them there. Such copies remain when an absent or hung disk returns. Never returns.
 Task<void> run_duplicate_remover(Runtime& runtime, DiskSet& disks, BackgroundPacer& pacer);
 
 }  // namespace quorumfs

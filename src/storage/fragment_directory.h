@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <functional>
+
 #include "protocol/fragment_layout.h"
 
 namespace quorumfs {
@@ -11,8 +13,23 @@ namespace quorumfs {
 // its fragment is checkpointed, because a crash could undo the deletion.
 class FragmentDirectory {
  public:
-  void add_entry(FragmentKey key, size_t disk_index) { entries_.emplace(key, disk_index); }
-  void remove_entry(FragmentKey key, size_t disk_index) { entries_.erase({key, disk_index}); }
+  using EntryHandler = std::function<void(FragmentKey key, bool is_present)>;
+
+  // `handler` receives the additions and removals of one disk. A store adds a fragment again at its
+  // first change after each checkpoint.
+  void set_entry_handler(size_t disk_index, EntryHandler handler) {
+    handler_disk_index_ = disk_index;
+    entry_handler_ = std::move(handler);
+  }
+
+  void add_entry(FragmentKey key, size_t disk_index) {
+    entries_.emplace(key, disk_index);
+    if (disk_index == handler_disk_index_) entry_handler_(key, /*is_present=*/true);
+  }
+  void remove_entry(FragmentKey key, size_t disk_index) {
+    entries_.erase({key, disk_index});
+    if (disk_index == handler_disk_index_) entry_handler_(key, /*is_present=*/false);
+  }
   bool has_entry(FragmentKey key, size_t disk_index) const {
     return entries_.contains({key, disk_index});
   }
@@ -38,6 +55,8 @@ class FragmentDirectory {
   };
 
   absl::btree_set<Entry> entries_;
+  size_t handler_disk_index_ = SIZE_MAX;
+  EntryHandler entry_handler_;
 };
 
 }  // namespace quorumfs

@@ -56,6 +56,8 @@ class FragmentStore {
                                  Deadline deadline);
   // Errors: kDeadlineExceeded (the write is not cancelled); kAborted if `range` was dropped.
   Task<Result<void>> wait_until_durable(Fragment& fragment, Range range, Deadline deadline);
+  // Returns the error with which write_bytes() would refuse `length` new bytes now.
+  Result<void> check_admission(uint64_t length, SpaceClass space_class) const;
   // Takes as long as a small write and fails like one, but stores nothing.
   Task<Result<void>> probe_write_path(SpaceClass space_class, Deadline deadline);
   RangeSet get_durable_ranges(const Fragment& fragment) const;
@@ -133,7 +135,6 @@ class FragmentStore {
 
   // fragment_store_write.cpp
   Task<Result<void>> compare_present_bytes(FragmentPointer fragment, DataPiece piece);
-  Result<void> check_admission(uint64_t length, SpaceClass space_class) const;
   void add_pending_bytes(const FragmentPointer& fragment, const DataPiece& piece);
   void store_new_bytes(const FragmentPointer& fragment, const DataPiece& piece);
   void journal_bytes(Fragment& fragment, uint64_t offset, std::string_view bytes);

@@ -71,7 +71,7 @@ Rebuilder::Rebuilder(Runtime& runtime, DiskSet& disks, BackgroundPacer& pacer,
       disks_(disks),
       pacer_(pacer),
       repair_rate_limiter_(runtime,
-                           scale_repair_rate(repair_bytes_per_second, disks.get_disks().size())),
+                           scale_repair_rate(repair_bytes_per_second, disks.get_data_disk_count())),
       memory_limits_(disks.get_disks().size()),
       backfill_bytes_counter_(get_bytes_counter(runtime, "backfill")),
       repair_bytes_counter_(get_bytes_counter(runtime, "repair")) {}
@@ -127,7 +127,7 @@ Task<Result<void>> Rebuilder::rebuild_piece(FragmentKey key, RangeSet& piece, So
   const uint64_t length = piece.get_total_length();
   const SpaceClass space_class = is_repair ? SpaceClass::kRepair : SpaceClass::kReserve;
   QFS_CO_ASSIGN_OR_RETURN(const StorageDisk* const disk,
-                          disks_.choose_write_disk(key, length, space_class));
+                          disks_.choose_write_disk(key, *piece.begin(), space_class));
   MemoryLimits& limits = memory_limits_[disk->get_store().get_disk_index()];
   const auto permit =
       co_await (is_repair ? limits.repair : limits.backfill)

@@ -35,6 +35,11 @@ class StorageDisk {
   Task<Result<void>> delete_fragments(std::vector<FragmentKey> keys, Deadline deadline);
   Task<Result<void>> discard_blocks(FragmentKey key, RangeSet blocks, Deadline deadline);
 
+  // Returns the durable ranges, without the blocks whose reads keep failing.
+  RangeSet get_readable_ranges(const Fragment& fragment) const {
+    return store_->get_durable_ranges(fragment).get_difference(fragment.unreadable_blocks);
+  }
+
   FragmentStore& get_store() const { return *store_; }
   // False after an error of the disk, and while it has timed out.
   bool is_working() const { return !store_->get_failure() && !stall_detector_.has_timed_out(); }

@@ -23,6 +23,9 @@ Result<void> validate_storage_options(const StorageOptions& options) {
   if (!(options.reserved_percent >= 0 && options.reserved_percent <= 50)) {
     return refuse("reserved_percent", options.reserved_percent, "0 to 50");
   }
+  if (!(options.fast_fill_percent >= 0 && options.fast_fill_percent <= 95)) {
+    return refuse("fast_fill_percent", options.fast_fill_percent, "0 to 95");
+  }
   return {};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/result.h"
 #include "common/time.h"
@@ -31,11 +32,19 @@ struct StorageOptions {
   uint64_t scrub_bytes_per_second = 20 << 20;
   // Shortest time between the starts of two scrub passes over a disk.
   Duration scrub_interval = 24h;
+  // A fragment leaves the fast disk this long after its last write, or after the node's start.
+  Duration fast_retention = 24h;
+  // Fragments leave earlier while they take more than this share of the fast disk's usable space.
+  // 0 sends all writes to the data disks, and empties the fast disk.
+  double fast_fill_percent = 70;
+  // Replaces `capacity_bytes` for the fast disk.
+  uint64_t fast_capacity_bytes = 0;
   // Of the machine, for WritePacer. Not a key: the node process sets it.
   int core_count = 1;
   // Not keys: the node sets them from ControllerOptions and NodeIdentity.
   Duration dead_timeout = 5min;
   bool has_replaced_disk = false;
+  std::optional<size_t> fast_disk_index;
 
   template <typename Visitor>
   void visit_fields(Visitor& visit) {
@@ -48,6 +57,9 @@ struct StorageOptions {
     visit("repair_bytes_per_second", repair_bytes_per_second);
     visit("scrub_bytes_per_second", scrub_bytes_per_second);
     visit("scrub_interval_ms", scrub_interval);
+    visit("fast_retention_ms", fast_retention);
+    visit("fast_fill_percent", fast_fill_percent);
+    visit("fast_capacity_bytes", fast_capacity_bytes);
   }
 };
 

@@ -9,6 +9,7 @@
 #include "storage/block_digests.h"
 #include "storage/disk_set.h"
 #include "storage/duplicate_remover.h"
+#include "storage/fragment_mover.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
 
@@ -73,7 +74,7 @@ class DiskStorageService final : public StorageService {
         view_(view),
         options_(options),
         first_incarnation_(runtime.get_random() | 1),
-        pacer_(runtime, disk_count),
+        pacer_(runtime, disk_count - (options.fast_disk_index ? 1 : 0)),
         disks_(runtime, disk_count, options_),
         rebuilder_(runtime, disks_, pacer_, options.repair_bytes_per_second),
         write_counter_(runtime.get_metrics().get_counter("storage_shard_writes_total",
@@ -82,7 +83,12 @@ class DiskStorageService final : public StorageService {
             "storage_failed_shard_writes_total", "Shard writes that were refused or failed.")),
         read_bytes_counter_(runtime.get_metrics().get_counter("storage_read_bytes_total",
                                                               "Bytes that reads returned.")),
-        tasks_(runtime) {}
+        tasks_(runtime) {
+    if (!options.fast_disk_index) return;
+    mover_.emplace(runtime, disks_, options_, [this](SegmentId segment_id) {
+      handle_damage(segment_id, /*needs_rewrite=*/true);
+    });
+  }
 
   Result<void> open_disks(NodeId node_id, const std::vector<Disk*>& disks) {
     for (size_t i = 0; i < disks.size(); ++i) {
@@ -102,8 +108,10 @@ class DiskStorageService final : public StorageService {
       QFS_LOG_ERROR("{}", format_error(error));
       open_errors_[i] = std::move(error);
     }
-    if (open_errors_.size() == disks.size()) return Failure(open_errors_.at(0));
-    return {};
+    for (size_t i = 0; i < disks.size(); ++i) {
+      if (i != options_.fast_disk_index && !open_errors_.contains(i)) return {};
+    }
+    return Failure(open_errors_.at(options_.fast_disk_index == 0 ? 1 : 0));
   }
 
   void start(RpcServer& server) {
@@ -123,7 +131,11 @@ class DiskStorageService final : public StorageService {
     get_parity_mismatch_counter(runtime_.get_metrics());
     get_unverified_bytes_counter(runtime_.get_metrics());
     tasks_.spawn(publish_metrics());
-    if (disks_.get_disks().size() > 1)
+    if (mover_) {
+      mover_->start();
+      tasks_.spawn(follow_fast_disk_feature());
+    }
+    if (disks_.get_data_disk_count() > 1)
       tasks_.spawn(run_duplicate_remover(runtime_, disks_, pacer_));
     if (options_.scrub_bytes_per_second == 0) return;
     for (const auto& disk : disks_.get_disks()) {
@@ -132,28 +144,36 @@ class DiskStorageService final : public StorageService {
   }
 
   StorageStatus get_status() const override {
-    const auto disk_count = static_cast<uint32_t>(disks_.get_disks().size());
-    StorageStatus status{.disk_count = disk_count, .failed_disk_count = disk_count};
+    const auto disk_count = static_cast<uint32_t>(disks_.get_data_disk_count());
+    const StorageDisk* fast_disk = disks_.find_fast_disk();
+    StorageStatus status{.used_bytes = disks_.get_unmoved_bytes(),
+                         .available_bytes = disks_.get_available_bytes(SpaceClass::kClient),
+                         .is_reserve_exhausted = disks_.is_reserve_exhausted(),
+                         .disk_count = disk_count,
+                         .failed_disk_count = disk_count,
+                         .has_failed_fast_disk = options_.fast_disk_index && fast_disk == nullptr};
     uint64_t change_count = damage_overflow_count_;
-    uint64_t free_bytes = 0;
     for (const auto& disk : disks_.get_disks()) {
       if (!disk) continue;
       change_count += disk->get_change_count();
       if (!disk->is_working()) continue;
       const DiskSpace& space = disk->get_store().get_space();
+      status.fragment_count += space.get_fragment_count();
+      if (disk.get() == fast_disk) {
+        status.fast_capacity_bytes = space.get_capacity_bytes();
+        status.fast_used_bytes = space.get_used_bytes();
+        continue;
+      }
       --status.failed_disk_count;
       status.capacity_bytes += space.get_capacity_bytes();
       status.usable_bytes += space.get_usable_bytes();
       status.used_bytes += space.get_used_bytes();
-      status.available_bytes += space.get_available_bytes(SpaceClass::kClient);
-      status.fragment_count += space.get_fragment_count();
-      status.is_reserve_exhausted &= space.is_reserve_exhausted();
-      status.is_repair_space_exhausted &= space.get_available_bytes(SpaceClass::kRepair) == 0;
-      free_bytes += space.get_available_bytes(SpaceClass::kReserve);
     }
     // A fragment can exceed the reserve of a small node. Rebalancing then frees space on it.
-    status.is_repair_space_exhausted |=
-        free_bytes < refused_repair_bytes_ && runtime_.get_time() < repair_refusal_expiry_;
+    status.is_repair_space_exhausted =
+        disks_.get_available_bytes(SpaceClass::kRepair) == 0 ||
+        (runtime_.get_time() < repair_refusal_expiry_ &&
+         disks_.get_available_bytes(SpaceClass::kReserve) < refused_repair_bytes_);
     const uint64_t byte_limit =
         get_client_byte_limit(view_.get_map()->space_limits(), status.usable_bytes);
     status.available_bytes =
@@ -183,14 +203,23 @@ class DiskStorageService final : public StorageService {
   }
 
   // Shards that are read together cost one wakeup, and find the processor's caches warm. With
-  // several disks, that would delay the shards of the others.
+  // several disks, that would delay the shards of the others, unless the fast disk takes them all.
   void enable_journal_pacing(RpcServer& server) {
     const bool has_one_disk = disks_.get_disks().size() == 1;
     for (const auto& disk : disks_.get_disks()) {
       if (!disk) continue;
-      disk->get_store().enable_journal_pacing([&server, has_one_disk](TimePoint next_write_time) {
-        if (has_one_disk) server.defer_datagrams(next_write_time);
+      const bool takes_all_shards = has_one_disk || disk.get() == disks_.find_fast_disk();
+      disk->get_store().enable_journal_pacing([&server, takes_all_shards](TimePoint write_time) {
+        if (takes_all_shards) server.defer_datagrams(write_time);
       });
+    }
+  }
+
+  // An earlier release would start without the fast disk's fragments.
+  Task<void> follow_fast_disk_feature() {
+    while (true) {
+      disks_.set_fast_disk_enabled(view_.check_feature(kFastDirectoryFeature).has_value());
+      co_await view_.get_change_queue().wait();
     }
   }
 
@@ -390,7 +419,8 @@ class DiskStorageService final : public StorageService {
     const SegmentId first = std::max(request.start_segment_id(), make_segment_id(owner, 0, 0));
     const SegmentId last = get_last_segment_id(owner);
     proto::ListFragmentsResponse response;
-    response.set_is_partial(get_status().failed_disk_count > 0 ||
+    const StorageStatus status = get_status();
+    response.set_is_partial(status.failed_disk_count > 0 || status.has_failed_fast_disk ||
                             disks_.has_recently_replaced_disk());
     if (first > last) co_return response;
     const size_t limit = request.limit() == 0 ? kMaxListingLimit
@@ -435,7 +465,14 @@ class DiskStorageService final : public StorageService {
       set_gauge("storage_used_bytes", "Bytes in fragments.", status.used_bytes);
       set_gauge("storage_available_bytes", "Space left for client writes.", status.available_bytes);
       set_gauge("storage_fragments", "Number of stored fragments.", status.fragment_count);
-      set_gauge("storage_failed_disks", "Number of failed disks.", status.failed_disk_count);
+      set_gauge("storage_failed_disks", "Number of failed disks.",
+                status.failed_disk_count + (status.has_failed_fast_disk ? 1 : 0));
+      if (options_.fast_disk_index) {
+        set_gauge("storage_fast_capacity_bytes", "Capacity of the fast disk.",
+                  status.fast_capacity_bytes);
+        set_gauge("storage_fast_used_bytes", "Bytes in the fragments of the fast disk.",
+                  status.fast_used_bytes);
+      }
       co_await runtime_.sleep_for(kMetricsInterval);
     }
   }
@@ -458,6 +495,7 @@ class DiskStorageService final : public StorageService {
   BackgroundPacer pacer_;
   DiskSet disks_;
   Rebuilder rebuilder_;
+  std::optional<FragmentMover> mover_;
   prometheus::Counter& write_counter_;
   prometheus::Counter& failed_write_counter_;
   prometheus::Counter& read_bytes_counter_;
@@ -471,7 +509,8 @@ Result<std::unique_ptr<StorageService>> StorageService::open(Runtime& runtime, R
                                                              NodeId node_id,
                                                              const std::vector<Disk*>& disks,
                                                              const StorageOptions& options) {
-  if (disks.empty()) return make_error(ErrorCode::kInvalidArgument, "storage role has no disk");
+  if (disks.size() == (options.fast_disk_index ? 1 : 0))
+    return make_error(ErrorCode::kInvalidArgument, "storage role has no disk");
   QFS_RETURN_IF_ERROR(validate_storage_options(options));
   auto service = std::make_unique<DiskStorageService>(runtime, client, view, options, disks.size());
   QFS_RETURN_IF_ERROR(service->open_disks(node_id, disks));

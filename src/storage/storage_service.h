@@ -15,7 +15,8 @@
 
 namespace quorumfs {
 
-// Sums over the disks that work.
+// Sums over the data disks that work. The fast disk adds no capacity, but its fragments count as
+// if they were on those disks already.
 struct StorageStatus {
   uint64_t capacity_bytes = 0;
   // The capacity without the share of `reserved_percent`.
@@ -33,6 +34,10 @@ struct StorageStatus {
   bool is_repair_space_exhausted = true;
   uint32_t disk_count = 0;
   uint32_t failed_disk_count = 0;
+  bool has_failed_fast_disk = false;
+  // Of the fast disk alone, while it works.
+  uint64_t fast_capacity_bytes = 0;
+  uint64_t fast_used_bytes = 0;
   // Random, and new after every start or loss of a disk or file: the node may hold less than
   // before.
   uint64_t incarnation = 0;
@@ -47,7 +52,7 @@ class StorageService {
   // Formats empty disks, recovers the others and registers the handlers. A disk that is null or
   // cannot be recovered counts as failed. Blocks.
   // Errors: kInvalidArgument (an option, or a disk of another node); kUnsupportedVersion; the
-  // error of the first disk if none works.
+  // error of the first data disk if none works.
   static Result<std::unique_ptr<StorageService>> open(Runtime& runtime, RpcServer& server,
                                                       RpcClient& client, ClusterView& view,
                                                       NodeId node_id,

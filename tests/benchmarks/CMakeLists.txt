@@ -50,3 +50,8 @@ add_executable(metadata_load metadata_load.cpp)
 target_include_directories(metadata_load PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_compile_options(metadata_load PRIVATE ${quorumfs_warnings})
 target_link_libraries(metadata_load PRIVATE quorumfs_config CLI11::CLI11 GTest::gtest)
+
+add_executable(hard_disk_emulator hard_disk_emulator.cpp)
+target_compile_options(hard_disk_emulator PRIVATE ${quorumfs_warnings})
+target_compile_definitions(hard_disk_emulator PRIVATE FUSE_USE_VERSION=314)
+target_link_libraries(hard_disk_emulator PRIVATE PkgConfig::fuse CLI11::CLI11)

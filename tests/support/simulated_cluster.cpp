@@ -57,9 +57,12 @@ Result<void> SimulatedCluster::start_node(int index, const std::set<int>& absent
     options.has_storage_role = !options.has_metadata_role;
   }
   NodeEnvironment environment{host, host.get_network(), {}, seed_addresses_};
-  for (int i = 0; i < options_.disks_per_node; ++i) {
-    environment.disks.push_back(
-        {absent_disks.contains(i) ? nullptr : &host.get_disk(i), fmt::format("disk.{}", i)});
+  for (int i = 0; i < get_disk_count(); ++i) {
+    const bool is_fast = i == options_.disks_per_node;
+    if (is_fast && !options.has_storage_role) continue;
+    environment.disks.push_back({.disk = absent_disks.contains(i) ? nullptr : &host.get_disk(i),
+                                 .name = fmt::format("disk.{}", i),
+                                 .is_fast = is_fast});
   }
   QFS_ASSIGN_OR_RETURN(nodes_[index],
                        simulator_.run_task(host, Node::start(std::move(environment), options)));
@@ -75,7 +78,7 @@ int SimulatedCluster::add_node() {
 
 void SimulatedCluster::crash_node(int index) {
   nodes_[index].reset();
-  for (int i = 0; i < options_.disks_per_node; ++i) get_host(index).get_disk(i).lose_power();
+  for (int i = 0; i < get_disk_count(); ++i) get_host(index).get_disk(i).lose_power();
 }
 
 std::vector<int> SimulatedCluster::get_leader_indexes() {

@@ -21,6 +21,8 @@ class SimulatedCluster {
     // With 0, every node has both.
     int metadata_node_count = 0;
     int disks_per_node = 1;
+    // Gives each node with the storage role a fast disk, with the index `disks_per_node`.
+    bool has_fast_disks = false;
     // By node index. Further nodes have no label.
     std::vector<std::string> racks;
     uint32_t partition_count = 4;
@@ -34,7 +36,12 @@ class SimulatedCluster {
   SimulatedCluster(Simulator& simulator, Options options);
 
   int get_node_count() const { return static_cast<int>(nodes_.size()); }
-  int get_disk_count() const { return options_.disks_per_node; }
+  int get_disk_count() const { return options_.disks_per_node + (options_.has_fast_disks ? 1 : 0); }
+  SimulatedDisk& get_fast_disk(int index) {
+    return get_host(index).get_disk(options_.disks_per_node);
+  }
+  // Applies to later starts.
+  void set_has_fast_disks(bool has_fast_disks) { options_.has_fast_disks = has_fast_disks; }
   SimulatedHost& get_host(int index);
   // Null while the node is stopped.
   Node* find_node(int index) { return nodes_[index].get(); }

@@ -57,7 +57,7 @@ class ClusterInitCommand final : public Command {
     app_ = &app;
     app.add_option("HOSTS", hosts_path_,
                    "One node per line: host[:port] [name=N] [rack=R] [roles=storage,metadata] "
-                   "[directories=D,E]")
+                   "[directories=D,E] [fast_directory=F]")
         ->required();
     app.add_option("DIR", output_directory_,
                    "Receives the files. Existing keys and earlier options are kept")
@@ -174,6 +174,8 @@ class ClusterInitCommand final : public Command {
         {"seeds", seeds}};
     if (!host.rack.empty()) document.insert("rack", host.rack);
     if (!host.roles.empty()) document.insert("roles", make_toml_array(host.roles));
+    if (!host.fast_directory.empty())
+      document.insert("storage", toml::table{{"fast_directory", host.fast_directory}});
     if (has_metrics_) {
       document.insert("metrics_address", fmt::format("{}:{}", listen_host, host.address.port + 1));
     }

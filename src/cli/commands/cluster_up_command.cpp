@@ -29,6 +29,10 @@ class ClusterUpCommand final : public Command {
     app.add_option("--disks", settings_.disk_count, "Directories of each new node")
         ->check(CLI::Range(1, 16))
         ->capture_default_str();
+    app.add_option("--fast-directory", settings_.fast_directory,
+                   "Give node I the storage.fast_directory PATH/node.I, from its next start")
+        ->type_name("PATH")
+        ->check(CLI::ExistingDirectory);
     app.add_option("--set", settings_.assignments,
                    "Store a configuration value, for the processes that start from now on")
         ->type_name("SECTION.KEY=VALUE")

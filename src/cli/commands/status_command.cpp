@@ -135,9 +135,22 @@ void print_rows(const std::vector<std::vector<std::string>>& rows, size_t total_
   if (hidden_count > 0) fmt::print("{} healthy {} are not shown; see --all\n", hidden_count, noun);
 }
 
+// Returns an empty string for a node without a fast directory.
+std::string format_fast_usage(const Json& node) {
+  for (const Json& disk : node["disks"]) {
+    if (disk["is_fast"] != true) continue;
+    if (!disk["error"].is_null()) return "failed";
+    return format_bytes(disk["used_bytes"]) + " of " + format_bytes(disk["capacity_bytes"]);
+  }
+  return "";
+}
+
 void print_nodes(const Json& nodes, bool shows_all) {
   std::vector<std::vector<std::string>> rows{{"NODE", "ID", "ADDRESS", "RACK", "STATE", "USED",
                                               "RTT_MS", "DISK_MS", "REPLICAS", "LEADS", "VERSION"}};
+  const bool has_fast_column =
+      std::ranges::any_of(nodes, [](const Json& node) { return !format_fast_usage(node).empty(); });
+  if (has_fast_column) rows.front().emplace_back("FAST_USED");
   for (const Json& node : nodes) {
     const std::string state = format_node_state(node);
     if (state == "up" && nodes.size() > kMaxFullTableLength && !shows_all) continue;
@@ -147,6 +160,7 @@ void print_nodes(const Json& nodes, bool shows_all) {
          (node["is_disk_latency_exact"] ? "" : ">") + format_cell(node["disk_latency_ms"]),
          format_cell(node["replica_count"]), format_cell(node["leader_count"]),
          format_program_version(node["version"])});
+    if (has_fast_column) rows.back().push_back(format_cell(format_fast_usage(node)));
   }
   print_rows(rows, nodes.size(), "nodes");
 }

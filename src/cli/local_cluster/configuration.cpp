@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <random>
+#include <set>
 
 #include "cli/config_writer.h"
 #include "config/node_config.h"
@@ -91,6 +92,8 @@ Result<toml::table> create_node_document(toml::table document, int index,
   }
   document.insert_or_assign("name", name);
   document.insert_or_assign("directories", std::move(directories));
+  if (auto* path = document["storage"]["fast_directory"].as_string())
+    *path = (std::filesystem::path(path->get()).parent_path() / name).native();
   for (const char* key : {"advertised_address", "rack", "roles"}) document.erase(key);
   if (settings.rack_count > 0) {
     document.insert("rack", fmt::format("rack.{}", index % settings.rack_count));
@@ -147,13 +150,38 @@ Result<void> create_missing_nodes(const LocalClusterLayout& layout,
   return {};
 }
 
+void assign_fast_directory(const std::filesystem::path& parent_directory, int index, int node_count,
+                           toml::table& document) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::canonical(parent_directory, error) /
+                                     LocalClusterLayout::get_node_name(index);
+  const auto free_bytes =
+      static_cast<int64_t>(std::filesystem::space(parent_directory, error).available);
+  toml::table& storage = *document.emplace<toml::table>("storage").first->second.as_table();
+  storage.insert_or_assign("fast_directory", path.native());
+  storage.insert("fast_capacity_bytes", error ? 0 : free_bytes / node_count);
+}
+
 // Leaves a file that does not change as it is, with its comments.
 Result<void> write_changed_files(std::vector<ConfigFile>& files,
-                                 const std::vector<std::string>& assignments) {
+                                 const LocalClusterSettings& settings) {
+  const auto node_count =
+      static_cast<int>(std::ranges::count(files, ConfigKind::kNode, &ConfigFile::kind));
   std::vector<std::pair<std::string, std::string>> outputs;
-  for (ConfigFile& file : files) {
+  std::set<std::string> fast_directories;
+  for (int index = 0; index < std::ssize(files); ++index) {
+    ConfigFile& file = files[index];
     const toml::table original = file.document;
-    QFS_RETURN_IF_ERROR(apply_assignments(assignments, file.kind, file.document));
+    if (file.kind == ConfigKind::kNode && !settings.fast_directory.empty())
+      assign_fast_directory(settings.fast_directory, index, node_count, file.document);
+    QFS_RETURN_IF_ERROR(apply_assignments(settings.assignments, file.kind, file.document));
+    if (const auto path = file.document["storage"]["fast_directory"].value<std::string>();
+        path && !fast_directories.insert(*path).second) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "several nodes would have the storage.fast_directory {}; use "
+                        "--fast-directory, which gives each node its own",
+                        *path);
+    }
     if (file.exists && file.document == original) continue;
     QFS_ASSIGN_OR_RETURN(std::string text, format_config(file.document, file.kind, file.path));
     outputs.emplace_back(file.path, std::move(text));
@@ -194,7 +222,7 @@ Result<std::vector<std::string>> configure_local_cluster(const LocalClusterLayou
   for (const char* name : {"config", "run", "log"}) {
     QFS_RETURN_IF_ERROR(create_directory_tree(layout.get_root() / name));
   }
-  QFS_RETURN_IF_ERROR(write_changed_files(files, settings.assignments));
+  QFS_RETURN_IF_ERROR(write_changed_files(files, settings));
   QFS_RETURN_IF_ERROR(create_key_files(layout.get_root()));
   return addresses;
 }

@@ -13,6 +13,8 @@ struct LocalClusterSettings {
   // These two apply to new nodes. 0 racks leaves them unlabelled.
   int rack_count = 0;
   int disk_count = 1;
+  // Unless empty, it holds a storage.fast_directory for each node.
+  std::string fast_directory;
   // As for apply_assignments(). They are stored, and apply to processes that start later.
   std::vector<std::string> assignments;
 };

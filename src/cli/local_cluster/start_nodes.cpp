@@ -58,7 +58,7 @@ class NodeStarter {
   Result<void> create_node_directories(int index) const {
     QFS_ASSIGN_OR_RETURN(const NodeConfig config,
                          load_node_config(layout_.get_node_config_path(index)));
-    for (const std::filesystem::path directory : config.directories) {
+    for (const std::filesystem::path directory : config.list_all_directories()) {
       if (create_directory_tree(directory.parent_path())) ::mkdir(directory.c_str(), S_IRWXU);
     }
     return {};

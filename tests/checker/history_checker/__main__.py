@@ -27,6 +27,8 @@ def create_parser() -> argparse.ArgumentParser:
     run.add_argument("--seed", type=int, default=1, help="of the fault schedule")
     run.add_argument("--nodes", dest="node_count", type=int, default=18)
     run.add_argument("--disks", dest="disk_count", type=int, default=1, help="per node")
+    run.add_argument("--fast-directories", dest="has_fast_directories", action="store_true",
+                     help="give each node a small storage.fast_directory")
     run.add_argument("--libraries", dest="library_count", type=int, default=3)
     run.add_argument("--mounts", dest="mount_count", type=int, default=3)
     run.add_argument("--load", type=float, default=0, help="writes per second of `bench night`")

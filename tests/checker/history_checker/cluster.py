@@ -42,6 +42,8 @@ OLD_FEATURE_VERSION = 3
 OLD_VERSION_SETTINGS = [
     f"{key}={OLD_FEATURE_VERSION}" for key in ("max_feature_version", "client.max_feature_version")
 ]
+_FAST_DIRECTORY_SETTINGS = ["storage.fast_retention_ms=2000",
+                            f"storage.fast_capacity_bytes={16 << 20}"]
 _CRASH_MARKERS = ("invariant violated", "terminate called", "Sanitizer", "Traceback")
 
 
@@ -70,7 +72,7 @@ def _set_max_feature_version(config_path: Path, version: int) -> None:
 class Cluster:
     def __init__(
         self, build_directory: Path, directory: Path, node_count: int, interfaces: list[str],
-        has_network_namespace: bool, disk_count: int = 1,
+        has_network_namespace: bool, disk_count: int = 1, has_fast_directories: bool = False,
     ) -> None:
         """`interfaces` has "library", "mount" or "writeback" for each client that writes.
 
@@ -79,6 +81,7 @@ class Cluster:
         self.directory = directory
         self.node_count = node_count
         self.disk_count = disk_count
+        self.has_fast_directories = has_fast_directories
         self.interfaces = interfaces + sorted(set(interfaces) - {"writeback"})
         self.serial_readers = list(range(len(interfaces), len(self.interfaces)))
         self._writer_count = len(interfaces)
@@ -102,10 +105,12 @@ class Cluster:
         (self.directory / "hosts").write_text("".join(
             f"{host}:{FIRST_PORT + node} name=node.{node} "
             f"{f'rack={RACK} ' if node in RACK_NODES else ''}"
-            f"directories={','.join(map(str, self.get_disk_directories(node)))}\n"
+            f"{self._format_directory_fields(node)}\n"
             for node in range(self.node_count)
         ))
         settings = [f"{key}={value}" for key, value in _SETTINGS.items()] + settings
+        if self.has_fast_directories:
+            settings = _FAST_DIRECTORY_SETTINGS + settings
         self.run_command(
             "cluster", "init", self.directory / "hosts", self.directory / "site",
             *(f"--set={setting}" for setting in settings),
@@ -165,15 +170,26 @@ class Cluster:
         return self.directory / f"node.{node}"
 
     def get_disk_directories(self, node: int) -> list[Path]:
-        """The first contains the others, so that a fault of the node's directory affects all."""
-        first = self.get_node_directory(node)
-        return [first, *(first / f"disk.{index}" for index in range(1, self.disk_count))]
+        """All are in the node's directory, so that its faults affect them. A fast one is last."""
+        root = self.get_node_directory(node)
+        others = [root / f"disk.{index}" for index in range(1, self.disk_count)]
+        if self.has_fast_directories:
+            return [root / "disk.0", *others, self.get_fast_directory(node)]
+        return [root, *others]
+
+    def get_fast_directory(self, node: int) -> Path:
+        return self.get_node_directory(node) / "fast"
+
+    def _format_directory_fields(self, node: int) -> str:
+        paths = [str(path) for path in self.get_disk_directories(node)]
+        fast_field = f" fast_directory={paths.pop()}" if self.has_fast_directories else ""
+        return f"directories={','.join(paths)}{fast_field}"
 
     def start_nodes(self, nodes: Iterable[int]) -> None:
         for node in nodes:
             if not self.get_node_directory(node).exists():
                 for directory in self.get_disk_directories(node):
-                    directory.mkdir()
+                    directory.mkdir(parents=True)
             command = [self._binary, "node", "--config", self._get_config_path(node)]
             self._start_process(f"node.{node}", command, get_node_group(node))
 

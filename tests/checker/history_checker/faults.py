@@ -81,7 +81,9 @@ class FaultInjector:
             "add_partitions": self._add_partitions,
             "rack_maintenance": self._maintain_rack,
         }
-        if self._cluster.disk_count > 1:
+        if self._cluster.has_fast_directories:
+            scenarios["fast_disk_loss"] = self._lose_fast_disks
+        if self._cluster.disk_count > 1 or self._cluster.has_fast_directories:
             scenarios["absent_disks"] = self._start_nodes_without_disks
         if find_faketime_library():
             scenarios["clock_jump"] = self._jump_clocks
@@ -225,6 +227,23 @@ class FaultInjector:
                     shutil.move(f"{directory}.old", directory)
                 self._cluster.start_nodes(nodes)
                 self._cluster.run_audit(AUDIT_AGE_SECONDS)
+            self._wait_for_backfill()
+
+    def _lose_fast_disks(self) -> None:
+        """One node gets an empty fast directory, and another an old copy of its own."""
+        nodes = self._choose_nodes(2)
+        wiped_path, old_path = map(self._cluster.get_fast_directory, nodes)
+        with self._record_fault("rollback", nodes):
+            with self._stop_nodes(nodes):
+                shutil.copytree(old_path, f"{old_path}.old")
+            self._cluster.wait_until_healthy()
+            self._hold_fault()
+            with self._stop_nodes(nodes):
+                for path in (wiped_path, old_path):
+                    shutil.rmtree(path)
+                wiped_path.mkdir()
+                shutil.move(f"{old_path}.old", old_path)
+            self._cluster.run_audit(AUDIT_AGE_SECONDS)
             self._wait_for_backfill()
 
     def _fail_writers_and_wipe_nodes(self) -> None:
@@ -465,8 +484,8 @@ class FaultInjector:
                 self._cluster.run_command("admin", "remove", status["id"])
 
     def _flip_bits(self, nodes: list[int]) -> None:
-        for node in nodes:
-            directory = self._cluster.get_node_directory(node) / "storage"
+        for disk in (disk for node in nodes for disk in self._cluster.get_disk_directories(node)):
+            directory = disk / "storage"
             for path in [directory / "journal", *directory.glob("fragments/*/*")]:
                 with contextlib.suppress(FileNotFoundError), open(path, "r+b", 0) as file:
                     size = file.seek(0, os.SEEK_END)

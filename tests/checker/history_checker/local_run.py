@@ -28,6 +28,7 @@ class RunOptions:
     seed: int = 1
     node_count: int = 18
     disk_count: int = 1
+    has_fast_directories: bool = False
     library_count: int = 3
     mount_count: int = 3
     load: float = 0
@@ -44,6 +45,7 @@ def run_and_check(options: RunOptions) -> Report:
     cluster = Cluster(
         options.build_directory.resolve(), options.directory.resolve(), options.node_count,
         interfaces, options.has_network_namespace, options.disk_count,
+        options.has_fast_directories,
     )
     network = None
     if options.has_network_namespace:

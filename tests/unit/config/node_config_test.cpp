@@ -60,12 +60,26 @@ replica_balancing = false
   EXPECT_FALSE(config.options.controller.is_balancing_enabled);
 }
 
+TEST(NodeConfigTest, FastDirectoryMayShareAPrefixWithADataDirectory) {
+  const NodeConfig config =
+      get_value(parse_config(kRequiredKeys + "[storage]\nfast_directory = '/mnt/b2'"));
+  EXPECT_THAT(config.list_all_directories(), ElementsAre("/etc/q/data", "/mnt/b", "/mnt/b2"));
+}
+
 TEST(NodeConfigTest, InvalidValueNamesFileLineAndKey) {
   const std::pair<std::string, std::string> cases[] = {
       {"rak = 'a'", ":4: rak: unknown key"},
       {"[storge]", ":4: storge: unknown key"},
       {"[storage]\njournal = 1", ":5: storage.journal: unknown key"},
       {"'storage.journal_bytes' = 1", ":4: storage.journal_bytes: unknown key"},
+      {"storage.fast_directory = 'ssd'", ":4: storage.fast_directory: expected an absolute path"},
+      {"storage.fast_directory = ''", ":4: storage.fast_directory: a path must not be empty"},
+      {"storage.fast_directory = ['/a']", ":4: storage.fast_directory: expected a string"},
+      {"storage.fast_directory = '/mnt/./b/'", ":4: storage.fast_directory: /mnt/./b/ is the data"},
+      {"storage.fast_directory = '/mnt/b/c'", ":4: storage.fast_directory: /mnt/b/c is inside"},
+      {"storage.fast_directory = '/etc'", ":4: storage.fast_directory: /etc contains the data"},
+      {"storage.fast_directory = '/a'\nroles = ['metadata']", ":4: storage.fast_directory: needs"},
+      {"storage.fast_fill_percent = 100", ":4: storage.fast_fill_percent"},
       {"storage = 3", ":4: storage: expected a [section]"},
       {"[storage]\njournal_bytes = -1", ":5: storage.journal_bytes: expected an integer"},
       {"[storage]\njournal_bytes = '1M'", ":5: storage.journal_bytes: expected an integer"},

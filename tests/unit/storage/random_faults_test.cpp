@@ -1,5 +1,6 @@
 // Concurrent writes, reads and deletions against a model, with crashes at random points.
 #include <absl/cleanup/cleanup.h>
+#include <gmock/gmock.h>
 
 #include <filesystem>
 #include <list>
@@ -84,6 +85,9 @@ class Workload {
     co_return total_length;
   }
 
+  // Makes each writer and reader pause for up to `pause` between its operations.
+  void set_max_pause(Duration pause) { max_pause_ = pause; }
+
   uint64_t get_acknowledged_count() const { return acknowledged_count_; }
   uint64_t get_lost_block_count() const { return lost_block_count_; }
 
@@ -112,6 +116,8 @@ class Workload {
 
   Task<void> run_operations() {
     while (true) {
+      if (max_pause_ > 0s)
+        co_await runtime_.sleep_for(Duration(runtime_.get_random_below(max_pause_.count())));
       FragmentModel& fragment = choose_fragment();
       const uint64_t phase = fragment.deletion_phase;
       const auto is_undisturbed = [&] {
@@ -161,6 +167,7 @@ class Workload {
   bool is_corruption_injected_;
   bool is_journal_intact_;
   std::vector<FragmentModel> fragments_;
+  Duration max_pause_{0};
   uint64_t acknowledged_count_ = 0;
   uint64_t lost_block_count_ = 0;
 };
@@ -225,6 +232,53 @@ void run_seed(uint64_t seed, Corruption corruption) {
   EXPECT_GT(workload.get_acknowledged_count(), 0);
 }
 
+// Returns the bytes that left the fast disk.
+double run_seed_with_fast_disk(uint64_t seed) {
+  SCOPED_TRACE(testing::Message() << "seed " << seed);
+  StorageCluster cluster(seed);
+  SimulatedHost& host = cluster.client_host;
+  cluster.set_cluster_version(kFastDirectoryFeature.version);
+  cluster.disk_indexes = host.get_random_below(2) == 0 ? std::vector{0, 1} : std::vector{0, 1, 2};
+  cluster.options.fast_disk_index = 0;
+  cluster.options.fast_retention = 1ms * host.get_random_below(5);
+  cluster.options.fast_capacity_bytes = 100'000 * host.get_random_below(4);
+  cluster.options.checkpoint_interval = 1ms * (1 + host.get_random_below(5));
+  cluster.options.min_direct_write_bytes = 4000 * host.get_random_below(5);
+  cluster.options.scrub_interval = 20ms;
+  get_value(cluster.start_node());
+
+  Workload workload(cluster.get_client(), Corruption::kNone);
+  workload.set_max_pause(2ms * (1 << host.get_random_below(4)));
+  for (int crash = 0; crash < 8 && !testing::Test::HasFailure(); ++crash) {
+    {
+      TaskScope tasks(host);
+      tasks.spawn(workload.run_for(1h));
+      for (uint64_t step = host.get_random_below(32); step > 0; --step) {
+        // Operations that started on one disk then end after a move, or begin before one.
+        for (const int disk_index : cluster.disk_indexes) {
+          const bool is_slow = host.get_random_below(3) == 0;
+          cluster.get_disk(disk_index)
+              .set_injected_delay(1ms * (is_slow ? 1 + host.get_random_below(8) : 0));
+        }
+        cluster.simulator.run_for(1us * host.get_random_below(6000));
+      }
+    }
+    if (host.get_random_below(3) == 0) {
+      get_value(cluster.start_node());
+    } else {
+      cluster.restart_after_power_loss();
+    }
+    cluster.run(workload.verify_after_restart());
+  }
+
+  // Every interrupted move is completed, and leaves one copy.
+  cluster.simulator.run_for(1s);
+  EXPECT_EQ(cluster.get_status().fast_used_bytes, 0);
+  EXPECT_EQ(cluster.get_status().used_bytes, cluster.run(workload.verify_after_restart()));
+  EXPECT_THAT(cluster.damaged_segments, testing::IsEmpty());
+  return cluster.get_metric("storage_moved_bytes_total");
+}
+
 class RandomFaultsTest : public testing::Test {
  protected:
   RandomFaultsTest() { set_log_level(LogLevel::kError); }
@@ -232,6 +286,15 @@ class RandomFaultsTest : public testing::Test {
 
 TEST_F(RandomFaultsTest, DurableRangesSurviveCrashesAndPowerLoss) {
   for (const uint64_t seed : get_test_seeds(40)) run_seed(seed, Corruption::kNone);
+}
+
+TEST_F(RandomFaultsTest, DurableRangesSurviveMovesFromAFastDisk) {
+  double moved_bytes = 0;
+  for (const uint64_t seed : get_test_seeds(60)) {
+    moved_bytes += run_seed_with_fast_disk(seed);
+    if (HasFailure()) return;
+  }
+  EXPECT_GT(moved_bytes, 0);
 }
 
 TEST_F(RandomFaultsTest, FlippedBitsNeverCauseWrongBytes) {

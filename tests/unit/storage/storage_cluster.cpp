@@ -144,6 +144,13 @@ void StorageCluster::restart_after_power_loss(int node_index) {
   get_value(start_node(node_index));
 }
 
+void StorageCluster::set_cluster_version(FeatureVersion version) {
+  proto::ClusterMap map = *view_.get_map();
+  map.set_version(map.version() + 1);
+  map.set_cluster_version(version);
+  view_.update_map(std::move(map));
+}
+
 SimulatedHost& StorageCluster::get_host(int node_index) {
   return simulator.get_host(get_host_name(node_index));
 }

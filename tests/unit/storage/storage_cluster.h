@@ -62,6 +62,8 @@ class StorageCluster {
   // Stops the node, drops or tears its unsynced writes, and starts it.
   void restart_after_power_loss(int node_index = 0);
 
+  void set_cluster_version(FeatureVersion version);
+
   static NodeId get_node_id(int node_index) { return node_index + 1; }
   SimulatedHost& get_host(int node_index = 0);
   SimulatedDisk& get_disk(int disk_index = 0) { return get_host().get_disk(disk_index); }

@@ -1,0 +1,1 @@
+"""Clusters on emulated hard disks, for measure_hard_disks.py."""
