@@ -6,9 +6,6 @@ namespace quorumfs {
 namespace {
 
 constexpr Duration kSearchInterval = 150ms;
-// A write that starts this soon after the end of another, or within half of the other's duration,
-// may have waited for it. On a busy machine, the woken thread first waits for a core.
-constexpr Duration kMaxWakeUpDuration = 20ms;
 constexpr Duration kFileStateLifetime = 3s;
 // This fraction of a write's timeout covers the variation of its duration.
 constexpr int kMarginDivisor = 8;
@@ -19,39 +16,26 @@ QueuedWriteMonitor::RunningWrite::RunningWrite(QueuedWriteMonitor& monitor, Inod
                                                pid_t thread_id)
     : monitor_(monitor), inode_id_(inode_id), start_time_(monitor.runtime_.get_time()) {
   FileState& file = monitor.files_[inode_id];
-  const pid_t previous_id = std::exchange(file.last_thread_id, thread_id);
-  const Duration previous_duration = file.recent_durations[1];
-  const TimePoint previous_start_time = file.activity_time - previous_duration;
-  const bool follows_directly =
-      previous_id != 0 &&
-      start_time_ <= file.activity_time + std::max(kMaxWakeUpDuration, previous_duration / 2);
-  if (follows_directly && previous_id != thread_id) {
+  if (const auto queue = file.tracker.record_start(thread_id, start_time_, kSearchInterval)) {
     file.is_contended = true;
-    // No search ran during the previous thread's writes, behind which others may have waited too.
-    if (!monitor.has_waiters()) {
-      monitor.min_unseen_start_time_ = std::min(monitor.min_unseen_start_time_, file.lock_time);
-      monitor.previous_holder_id_ = previous_id;
+    // No search ran during the earlier writes, behind which others may have waited too.
+    if (!monitor.has_waiters() && queue->start_time < monitor.min_unseen_start_time_) {
+      monitor.min_unseen_start_time_ = queue->start_time;
+      monitor.previous_holder_id_ = queue->holder_id;
     }
   }
-  file.lock_time = follows_directly && previous_id == thread_id ? previous_start_time : start_time_;
-  file.activity_time = start_time_;
-  ++file.running_count;
   monitor.waiters_.erase(thread_id);
   if (monitor.tasks_.get_task_count() == 0) monitor.tasks_.spawn(monitor.run_searches());
 }
 
 QueuedWriteMonitor::RunningWrite::~RunningWrite() {
-  FileState& file = monitor_.files_.at(inode_id_);
-  --file.running_count;
-  file.activity_time = monitor_.runtime_.get_time();
-  file.recent_durations = {file.recent_durations[1], file.activity_time - start_time_};
+  monitor_.files_.at(inode_id_).tracker.record_end(start_time_, monitor_.runtime_.get_time());
 }
 
 Task<Result<void>> QueuedWriteMonitor::admit_write(InodeId inode_id, SystemCall call) {
   const auto file = files_.find(inode_id);
   if (file == files_.end() || !call.is_synchronous_write()) co_return Result<void>{};
-  // One slow write, as in a failover, says little about the next.
-  const Duration expected_duration = std::ranges::min(file->second.recent_durations);
+  const Duration expected_duration = file->second.tracker.get_expected_duration();
   const Duration timeout = context_.client.get_write_timeout();
   const TimePoint min_start_time =
       runtime_.get_time() + expected_duration + timeout / kMarginDivisor - timeout;
@@ -79,7 +63,8 @@ std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
     // A search between two writes of the file must find its waiters too, or it loses their ages.
     if (!std::exchange(file.is_contended, false) && !has_waiters()) continue;
     inode_ids.insert(inode_id);
-    session_ids.insert(get_process_session_id(file.last_thread_id));
+    file.tracker.forget_queue();
+    session_ids.insert(get_process_session_id(file.tracker.get_last_thread_id()));
   }
   if (inode_ids.empty()) return {};
   for (const auto& [open_handle, file] : context_.open_files) {
@@ -116,8 +101,7 @@ Task<void> QueuedWriteMonitor::run_searches() {
       waiters_[write.call.thread_id] = is_known ? old->second : Waiter{write, start_time};
     }
     absl::erase_if(files_, [&](const auto& entry) {
-      return entry.second.running_count == 0 &&
-             now >= entry.second.activity_time + kFileStateLifetime;
+      return entry.second.tracker.is_idle_since(now - kFileStateLifetime);
     });
   }
 }

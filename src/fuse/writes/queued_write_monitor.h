@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <set>
 
 #include "fuse/caller/caller_inspector.h"
+#include "fuse/writes/write_queue_tracker.h"
 #include "io/runtime/task_scope.h"
 
 namespace quorumfs {
@@ -14,8 +14,8 @@ struct MountContext;
 
 // Bounds the wait of writes in the kernel, which sends the appends to a file one at a time, and
 // does not say how long they have waited. While a file is contended, this class searches /proc for
-// the waiting threads. A slow write alone starts no search, because a search takes processor time
-// when the machine may lack it. See journal/bugs/queued-appends.md.
+// the waiting threads. A slow write alone starts no search, and neither does a short queue, because
+// a search takes processor time when the machine may lack it. See journal/bugs/queued-appends.md.
 class QueuedWriteMonitor {
  public:
   // Exists while a request is executed.
@@ -41,16 +41,9 @@ class QueuedWriteMonitor {
 
  private:
   struct FileState {
-    int running_count = 0;
-    pid_t last_thread_id = 0;
-    // Of the last start or end of a write.
-    TimePoint activity_time;
-    // The start of the last write, or of the one before if its thread has kept the kernel's lock
-    // for both. The kernel hands the lock to a waiter after that waiter has missed it once.
-    TimePoint lock_time;
-    // Since the last search, a write has directly followed that of another thread.
+    WriteQueueTracker tracker;
+    // Since the last search, the tracker has reported a queue.
     bool is_contended = false;
-    std::array<Duration, 2> recent_durations{};
   };
   struct Waiter {
     BlockedWrite write;
