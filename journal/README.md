@@ -62,6 +62,7 @@ The options for a design, their measurements, and the choice.
 - [Node ids follow from the inode id, so that file handles persist](decisions/persistent-file-handles.md)
 - [POSIX ACLs as inode attributes](decisions/posix-acls.md)
 - [Only proof may discard data](decisions/proof-before-deletion.md)
+- [Searching for queued appends only when a queue lasts](decisions/queue-searches.md)
 - [Rack maintenance](decisions/rack-maintenance.md)
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)
 - [When a Raft round starts](decisions/raft-rounds.md)
@@ -394,6 +395,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [An orphan of another volume broke the root volume's snapshots](bugs/orphan-broke-root-snapshots.md)
 - [The abort of an orphaned branch deleted a directory that was in use](bugs/orphaned-branch-deletes-used-inode.md)
 - [A short network outage lost a deleted open file](bugs/outage-loses-deleted-file.md)
+- [An output option replaced /dev/null](bugs/output-replaced-device.md)
 - [Overlapping restores corrupted the namespace](bugs/overlapping-restores.md)
 - [overlayfs over a write-once tree gave `ESTALE`](bugs/overlay-of-frozen-files.md)
 - [Overload gives unknown outcomes and starves clients (reduced, open)](bugs/overload.md)

@@ -1,5 +1,6 @@
 #include "config/text_file.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -32,11 +33,14 @@ Result<std::string> read_text_file(const std::string& path) {
 }
 
 Result<void> write_text_file(const std::string& path, std::string_view contents) {
-  const std::string temporary_path = path + ".tmp";
-  const FilePointer file(std::fopen(temporary_path.c_str(), "we"), std::fclose);
+  struct stat status{};
+  const bool is_replaced = lstat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode);
+  const std::string written_path = is_replaced ? path + ".tmp" : path;
+  const FilePointer file(std::fopen(written_path.c_str(), "we"), std::fclose);
   if (!file || std::fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
-      std::fflush(file.get()) != 0 || fsync(fileno(file.get())) != 0 ||
-      std::rename(temporary_path.c_str(), path.c_str()) != 0) {
+      std::fflush(file.get()) != 0 ||
+      (is_replaced &&
+       (fsync(fileno(file.get())) != 0 || std::rename(written_path.c_str(), path.c_str()) != 0))) {
     return make_system_error(errno, "write " + path);
   }
   return {};

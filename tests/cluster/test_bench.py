@@ -1,7 +1,9 @@
 """The benchmark commands, at sizes that check their function and not the speed."""
 
 import json
+import os
 import signal
+import stat
 import subprocess
 import sys
 import time
@@ -26,6 +28,17 @@ def test_night_runs_in_a_plain_directory_and_leaves_it_empty(tmp_path):
     result = run_quorumfs("bench", "night", "--mount", tmp_path, "--duration", 1, *SHORT_RUN)
     assert "CPU per write" in result.stdout and ": 0 failures" in result.stdout
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mknod needs root")
+@pytest.mark.parametrize("name", ["null", "link"])
+def test_report_does_not_replace_a_device_or_a_symlink(tmp_path, name):
+    os.mknod(tmp_path / "null", stat.S_IFCHR | 0o666, os.stat(os.devnull).st_rdev)
+    (tmp_path / "link").symlink_to("report.json")
+    run_quorumfs("bench", "night", "--mount", tmp_path, "--duration", 1, *SHORT_RUN,
+                 "--report", tmp_path / name)
+    assert (tmp_path / "null").is_char_device() and (tmp_path / "link").is_symlink()
+    assert (tmp_path / "report.json").exists() == (name == "link")
 
 
 def test_load_plot_shows_offered_rate_and_goodput(tmp_path):
