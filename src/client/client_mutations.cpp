@@ -102,8 +102,11 @@ Task<Result<void>> discard_response(Task<Result<Response>> mutation) {
 Task<Result<proto::MutationResponse>> Client::Components::apply_mutation(
     proto::MutationRequest request) {
   const Deadline deadline = get_operation_deadline();
-  if (const LockManager::ChangeCheck& check = lock_manager.get_change_check())
-    QFS_CO_RETURN_IF_ERROR(co_await check(deadline));
+  ChangeGuard guard;
+  if (const LockManager::ChangeCheck& check = lock_manager.get_change_check()) {
+    QFS_CO_ASSIGN_OR_RETURN(guard,
+                            co_await check(get_mutation_partition(request), deadline, deadline));
+  }
   const InodeId changed_id = request.set_attributes().inode_id();
   bool may_be_directory = true;
   if (changed_id != 0) cache.start_attribute_change(changed_id);

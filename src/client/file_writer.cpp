@@ -227,8 +227,11 @@ Task<Result<WriteResult>> FileWriter::store_and_commit(Write& write) {
       co_return make_error(ErrorCode::kOverloaded,
                            "the write still waits for an earlier write, a lock or mapped pages");
     }
-    if (const LockManager::ChangeCheck& check = lock_manager_.get_change_check())
-      QFS_CO_RETURN_IF_ERROR(co_await check(write.data_deadline));
+    ChangeGuard guard;
+    if (const LockManager::ChangeCheck& check = lock_manager_.get_change_check()) {
+      QFS_CO_ASSIGN_OR_RETURN(guard, co_await check(get_inode_partition(write.handle.inode_id),
+                                                    write.data_deadline, write.commit_deadline));
+    }
 
     QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(write.data_deadline));
     const SegmentId oldest_segment_id = get_oldest_segment_id(*extents);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "client/overload_retry.h"
 #include "client/sessions/session_set.h"
@@ -11,6 +12,9 @@ namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxShortVerificationLength = 64;
+// A shorter wait for changes restarts no timeout, so that queued requests fail in an outage.
+constexpr Duration kMaxUncountedWait = 10ms;
+constexpr PartitionId kNoPartitionId = std::numeric_limits<PartitionId>::max();
 
 proto::FileLock to_lock_message(const FileLock& lock, uint64_t client_id) {
   static_assert(static_cast<int>(LockType::kShared) == proto::LOCK_TYPE_SHARED &&
@@ -81,8 +85,36 @@ Task<Result<void>> LockManager::set_lock(InodeId inode_id, FileLock lock) {
                          lock.end);
   }
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
-  if (lock.type == LockType::kUnlocked) co_return co_await release_lock(inode_id, lock, deadline);
+  if (lock.type == LockType::kUnlocked)
+    co_return co_await release_lock(inode_id, lock, deadline, /*is_by_close=*/false);
   co_return co_await acquire_lock(inode_id, lock, deadline);
+}
+
+Task<Result<void>> LockManager::release_closed_owner(InodeId inode_id, FileLock lock) {
+  return release_lock(inode_id, lock, runtime_.get_time() + options_.operation_timeout,
+                      /*is_by_close=*/true);
+}
+
+ChangeGuard LockManager::track_change(uint32_t process_session_id) {
+  const auto change = running_changes_.emplace(process_session_id, next_change_index_++).first;
+  return {this, [change](LockManager* manager) {
+            manager->running_changes_.erase(change);
+            manager->change_ended_.notify_all();
+          }};
+}
+
+ChangeGuard LockManager::call_after_settlement(std::function<void()> callback) {
+  constexpr auto run_callback = [](LockManager& manager, TimePoint start_time,
+                                   std::function<void()> function) -> Task<void> {
+    co_await manager.wait_for_settlement(start_time, kNoPartitionId);
+    function();
+  };
+  return {this, [run_callback, start_time = runtime_.get_time(),
+                 callback = std::move(callback)](LockManager* manager) {
+            if (!manager->session_.find_unsettled_deadline(start_time, kNoPartitionId))
+              return callback();
+            manager->scope_.spawn(run_callback(*manager, start_time, callback));
+          }};
 }
 
 Task<Result<std::optional<FileLock>>> LockManager::find_conflict(InodeId inode_id, FileLock lock,
@@ -284,29 +316,58 @@ void LockManager::end_request(InodeId inode_id) {
 }
 
 bool LockManager::extend_deadline(const InodeLocks& locks, Deadline& deadline) const {
-  const Deadline extended_deadline = locks.last_response_time + options_.operation_timeout;
+  const Deadline extended_deadline =
+      (locks.is_waiting_for_changes ? runtime_.get_time() : locks.last_response_time) +
+      options_.operation_timeout;
   if (extended_deadline <= deadline) return false;
   deadline = extended_deadline;
   return true;
 }
 
-// The request itself waits for the changes in the lock's partition. A partition that has not
-// settled a change for a whole timeout after its deadline has lost its majority, or this client's
-// route. It then applies or discards the change before it serves another holder.
-Task<void> LockManager::wait_for_unsettled_changes(InodeId inode_id, OwnerKey owner_key) {
+Task<void> LockManager::wait_for_holder_changes(InodeId inode_id, OwnerKey owner_key,
+                                                bool is_by_close) {
   InodeLocks& locks = *inodes_.at(inode_id);
-  const auto grant = locks.grants.find(owner_key);
-  if (grant == locks.grants.end()) co_return;
-  const auto find_deadline = [&, start_time = grant->second.request_time] {
-    return session_.find_unsettled_deadline(start_time, get_inode_partition(inode_id));
-  };
-  const std::optional<Deadline> change_deadline = find_deadline();
-  if (!change_deadline) co_return;
-  const Deadline deadline = *change_deadline + options_.operation_timeout;
+  const auto found = locks.grants.find(owner_key);
+  if (found == locks.grants.end()) co_return;
+  const Grant& grant = found->second;
   // The queued requests do not time out meanwhile.
-  locks.last_response_time = deadline;
-  const absl::Cleanup end_wait = [&] { locks.last_response_time = runtime_.get_time(); };
-  co_await session_.get_settlement_queue().wait_until([&] { return !find_deadline(); }, deadline);
+  const TimePoint start_time = runtime_.get_time();
+  locks.is_waiting_for_changes = true;
+  const absl::Cleanup end_wait = [&] {
+    locks.is_waiting_for_changes = false;
+    if (runtime_.get_time() > start_time + kMaxUncountedWait)
+      locks.last_response_time = runtime_.get_time();
+  };
+  if (!grant.exclusive_ranges.empty() && grant.process_session_id != kNoProcessSessionId) {
+    if (is_by_close) co_await wait_for_running_changes(grant.process_session_id);
+    if (release_barrier_) co_await release_barrier_(grant.process_session_id);
+  }
+  // The request itself waits for the changes in the lock's partition.
+  co_await wait_for_settlement(grant.request_time, get_inode_partition(inode_id));
+}
+
+// The change of a killed process is abandoned long before this timeout.
+Task<void> LockManager::wait_for_running_changes(uint32_t process_session_id) {
+  const auto have_changes_ended = [&, end = std::pair(process_session_id, next_change_index_)] {
+    const auto oldest = running_changes_.lower_bound({process_session_id, 0});
+    return oldest == running_changes_.end() || *oldest >= end;
+  };
+  co_await change_ended_.wait_until(have_changes_ended,
+                                    runtime_.get_time() + options_.write_timeout);
+}
+
+// A partition that has not settled a change for a whole timeout after its deadline has lost its
+// majority, or this client's route. It then applies or discards the change before it serves another
+// holder.
+Task<void> LockManager::wait_for_settlement(TimePoint start_time,
+                                            PartitionId excluded_partition_id) {
+  const auto find_deadline = [&] {
+    return session_.find_unsettled_deadline(start_time, excluded_partition_id);
+  };
+  if (const std::optional<Deadline> change_deadline = find_deadline()) {
+    co_await session_.get_settlement_queue().wait_until(
+        [&] { return !find_deadline(); }, *change_deadline + options_.operation_timeout);
+  }
 }
 
 Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
@@ -326,7 +387,7 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   if (const auto grant = locks.grants.find(owner_key); lock.type == LockType::kShared &&
                                                        grant != locks.grants.end() &&
                                                        !grant->second.exclusive_ranges.empty()) {
-    co_await wait_for_unsettled_changes(inode_id, owner_key);
+    co_await wait_for_holder_changes(inode_id, owner_key, /*is_by_close=*/false);
     extend_deadline(locks, deadline);
   }
   proto::MutationRequest request = make_lock_request(inode_id, lock, session_.get_client_id());
@@ -351,10 +412,12 @@ Task<Result<void>> LockManager::acquire_lock(InodeId inode_id, FileLock lock, De
   co_return Result<void>{};
 }
 
-Task<Result<void>> LockManager::release_lock(InodeId inode_id, FileLock lock, Deadline deadline) {
+Task<Result<void>> LockManager::release_lock(InodeId inode_id, FileLock lock, Deadline deadline,
+                                             bool is_by_close) {
   if (!inodes_.contains(inode_id)) co_return Result<void>{};
   const std::shared_ptr<const InodeLocks> locks = inodes_.at(inode_id);
   const auto release = std::make_shared<Release>();
+  release->is_by_close = is_by_close;
   scope_.spawn(deliver_release(inode_id, lock, release));
   do {
     if (co_await release->finished.wait(deadline)) co_return release->result;
@@ -374,7 +437,7 @@ Task<void> LockManager::deliver_release(InodeId inode_id, FileLock lock,
   const auto permit = co_await locks.request_mutex.acquire();
   const OwnerKey owner_key{lock.owner, lock.is_flock};
   if (!locks.requested_ranges.contains(owner_key)) co_return;
-  co_await wait_for_unsettled_changes(inode_id, owner_key);
+  co_await wait_for_holder_changes(inode_id, owner_key, release->is_by_close);
 
   // Mutations must not require an owner whose last lock is being released.
   OwnerRanges granted_ranges = locks.granted_ranges;

@@ -45,6 +45,9 @@ struct LockHolders {
   TimePoint request_time = TimePoint::max();
 };
 
+// Exists while a change is in progress under a lock, and delays the release of that lock.
+using ChangeGuard = std::shared_ptr<void>;
+
 // A client's advisory locks. Its sessions renew them; a partition releases the locks of
 // a client that stops renewing. If that happens to a live client, the partition refuses its changes
 // of the file until each affected owner has unlocked, because another client may hold the lock.
@@ -59,6 +62,13 @@ class LockManager {
   // kWouldBlock, kFileGone, kTooManyLocks, kLockLost (the owner's earlier locks on the inode have
   // expired).
   Task<Result<void>> set_lock(InodeId inode_id, FileLock lock);
+  // Like set_lock() for the unlock by a close. The owner may have been killed together with a
+  // child, so this first waits for the changes of track_change() in the lock's process session.
+  Task<Result<void>> release_closed_owner(InodeId inode_id, FileLock lock);
+  ChangeGuard track_change(uint32_t process_session_id);
+  // Runs `callback` once the result is destroyed, and the changes that were abandoned during its
+  // lifetime are settled. It does not run if this client ends before that.
+  ChangeGuard call_after_settlement(std::function<void()> callback);
   // Returns a lock that conflicts with `lock`, after waiting up to `wait_duration` for there to be
   // none.
   Task<Result<std::optional<FileLock>>> find_conflict(InodeId inode_id, FileLock lock,
@@ -85,10 +95,16 @@ class LockManager {
   // changed. An owner leaves that list before its last unlock is sent.
   void set_lock_observer(std::function<void(InodeId)> observer);
 
-  // The client runs this check, if there is one, before each change.
-  using ChangeCheck = std::function<Task<Result<void>>(Deadline)>;
+  // The client runs this check, if there is one, before each change, and keeps the result until
+  // that change returns.
+  using ChangeCheck = std::function<Task<Result<ChangeGuard>>(
+      PartitionId partition_id, Deadline check_deadline, Deadline change_deadline)>;
   void set_change_check(ChangeCheck check) { change_check_ = std::move(check); }
   const ChangeCheck& get_change_check() const { return change_check_; }
+
+  // An exclusive lock passes on only after `barrier` has returned for its process session.
+  using ReleaseBarrier = std::function<Task<void>(uint32_t process_session_id)>;
+  void set_release_barrier(ReleaseBarrier barrier) { release_barrier_ = std::move(barrier); }
 
   // See Client::encode_state().
   bool is_quiescent() const;
@@ -147,9 +163,11 @@ class LockManager {
     size_t request_count = 0;
     // When the partition last answered a holder of `request_mutex`.
     TimePoint last_response_time = TimePoint::min();
+    bool is_waiting_for_changes = false;
   };
 
   struct Release {
+    bool is_by_close = false;
     Result<void> result;
     Event finished;
   };
@@ -168,10 +186,14 @@ class LockManager {
   // did.
   bool extend_deadline(const InodeLocks& locks, Deadline& deadline) const;
   // Call it under `request_mutex`, before a request that lets another owner take a lock. It waits
-  // for the changes that were cancelled or had an unknown outcome while the owner held its locks.
-  Task<void> wait_for_unsettled_changes(InodeId inode_id, OwnerKey owner_key);
+  // for the changes that may still apply although their callers have ended or have got an error.
+  Task<void> wait_for_holder_changes(InodeId inode_id, OwnerKey owner_key, bool is_by_close);
+  Task<void> wait_for_running_changes(uint32_t process_session_id);
+  // Waits for the changes that were abandoned at `start_time` or later.
+  Task<void> wait_for_settlement(TimePoint start_time, PartitionId excluded_partition_id);
   Task<Result<void>> acquire_lock(InodeId inode_id, FileLock lock, Deadline deadline);
-  Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline);
+  Task<Result<void>> release_lock(InodeId inode_id, FileLock lock, Deadline deadline,
+                                  bool is_by_close);
   Task<void> deliver_release(InodeId inode_id, FileLock lock, std::shared_ptr<Release> release);
   // After a takeover, releases the requested ranges that no caller holds.
   Task<void> release_ungranted_ranges(InodeId inode_id);
@@ -190,6 +212,11 @@ class LockManager {
   uint64_t grant_event_count_ = 0;
   std::function<void(InodeId)> lock_observer_;
   ChangeCheck change_check_;
+  ReleaseBarrier release_barrier_;
+  // The process session and the index of each change of track_change().
+  std::set<std::pair<uint32_t, uint64_t>> running_changes_;
+  uint64_t next_change_index_ = 0;
+  WaitQueue change_ended_;
   // Held by a verification of many locks, whose success shortens the lists of the others.
   Semaphore long_verification_mutex_{1};
   TaskScope scope_;

@@ -29,11 +29,12 @@ constexpr std::array kVerifiedOpcodes{FUSE_CREATE,   FUSE_MKNOD,   FUSE_MKDIR,  
                                       FUSE_RENAME2,  FUSE_SETATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR,
                                       FUSE_FALLOCATE};
 
-Task<Result<void>> verify_locks_before_change(KernelRequest& request) {
+Task<Result<void>> verify_locks_before_change(KernelRequest& request, ChangeGuards& guards) {
   Runtime& runtime = request.get_context().client.get_runtime();
   const Deadline deadline = runtime.get_time() + kVerificationRetryTimeout;
   const auto verify_locks = [&] {
-    return verify_locks_before_write(request, /*written_inode_id=*/0);
+    guards.clear();
+    return verify_locks_before_write(request, /*written_inode_id=*/0, guards);
   };
   const auto should_retry = [&](const Error& error) {
     return is_definite_refusal(error) && runtime.get_time() < deadline;
@@ -42,8 +43,11 @@ Task<Result<void>> verify_locks_before_change(KernelRequest& request) {
 }
 
 Task<Result<void>> run_after_verification(KernelRequest& request, Task<Result<void>> attempt) {
-  QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_change(request));
-  co_return co_await attempt;
+  ChangeGuards guards;
+  QFS_CO_RETURN_IF_ERROR(co_await verify_locks_before_change(request, guards));
+  // A cancellation destroys this variable, and so abandons the change, before `guards`.
+  Task<Result<void>> guarded_attempt = std::move(attempt);
+  co_return co_await guarded_attempt;
 }
 
 // Checks the session's locks without those that are unrelated to the caller.
@@ -73,13 +77,19 @@ Task<Result<void>> verify_session_locks(Client& client, uint32_t process_session
       client.get_runtime().get_time() + kVerificationTimeout);
 }
 
-Task<Result<void>> verify_other_mounts(MountContext& context, pid_t thread_id,
-                                       uint32_t session_id) {
-  return verify_foreign_locks(
-      context.client, thread_id, session_id, context.get_time() + kVerificationTimeout,
-      [&context](LockSearch search) {
-        return context.caller_inspector.run_memory_reader(std::move(search));
-      });
+Task<Result<void>> verify_other_mounts(MountContext& context, pid_t thread_id, uint32_t session_id,
+                                       ChangeGuards& guards) {
+  const RecordedChange change{.process_session_id = session_id,
+                              .deadline = context.client.get_operation_deadline()};
+  const LockSearchRunner run_search = [&context](LockSearch search) {
+    return context.caller_inspector.run_memory_reader(std::move(search));
+  };
+  QFS_CO_ASSIGN_OR_RETURN(
+      ChangeGuard guard,
+      co_await verify_foreign_locks(context.client, thread_id, change,
+                                    context.get_time() + kVerificationTimeout, run_search));
+  if (guard) guards.push_back(std::move(guard));
+  co_return {};
 }
 
 // Runs the two checks concurrently, so that they share kVerificationTimeout.
@@ -133,18 +143,21 @@ uint32_t get_process_session_id(pid_t thread_id) {
   return thread_id == 0 ? 0 : std::max(::getsid(thread_id), 0);
 }
 
-Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id) {
+Task<Result<void>> verify_locks_before_write(KernelRequest& request, InodeId written_inode_id,
+                                             ChangeGuards& guards) {
+  MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
-  return run_checks(
-      verify_own_mount(request, written_inode_id),
-      verify_other_mounts(request.get_context(), thread_id, get_process_session_id(thread_id)));
+  const uint32_t session_id = get_process_session_id(thread_id);
+  guards.push_back(context.client.get_lock_manager().track_change(session_id));
+  return run_checks(verify_own_mount(request, written_inode_id),
+                    verify_other_mounts(context, thread_id, session_id, guards));
 }
 
 Task<Result<void>> verify_locks_before_page_write(MountContext& context, pid_t opener_thread_id,
                                                   uint32_t process_session_id,
-                                                  InodeId written_inode_id) {
+                                                  InodeId written_inode_id, ChangeGuards& guards) {
   return run_checks(verify_session_locks(context.client, process_session_id, written_inode_id),
-                    verify_other_mounts(context, opener_thread_id, process_session_id));
+                    verify_other_mounts(context, opener_thread_id, process_session_id, guards));
 }
 
 bool has_lock_beyond_commit(const KernelRequest& request, InodeId written_inode_id) {
@@ -161,6 +174,10 @@ Task<Result<WriteResult>> write_under_caller_locks(
     std::optional<Task<Result<void>>> precondition) {
   Client& client = request.get_context().client;
   if (!precondition && !may_have_locks(request)) co_return co_await write(nullptr);
+  // A release waits only for the guards that exist at its start, so each outlasts its successor's
+  // creation by one interval.
+  ChangeGuards guards;
+  ChangeGuards previous_guards;
   std::optional<Event> commit_gate(std::in_place);
   std::optional<Result<WriteResult>> result;
   TaskScope scope(client.get_runtime());
@@ -168,7 +185,7 @@ Task<Result<WriteResult>> write_under_caller_locks(
   const auto control_gate = [&]() -> Task<void> {
     Result<void> verified;
     if (precondition) verified = co_await std::move(*precondition);
-    if (verified) verified = co_await verify_locks_before_write(request, written_inode_id);
+    if (verified) verified = co_await verify_locks_before_write(request, written_inode_id, guards);
     if (result) co_return;
     if (!verified) {
       result.emplace(Failure(verified.error()));
@@ -180,7 +197,8 @@ Task<Result<WriteResult>> write_under_caller_locks(
       co_await client.get_runtime().sleep_for(kVerificationLifetime);
       // Nothing waits for an open gate.
       if (commit_gate->is_set()) commit_gate.emplace();
-      if (co_await verify_locks_before_write(request, written_inode_id)) commit_gate->set();
+      previous_guards = std::exchange(guards, {});
+      if (co_await verify_locks_before_write(request, written_inode_id, guards)) commit_gate->set();
     }
   };
   TaskScope gate_scope(client.get_runtime());
@@ -198,12 +216,12 @@ Task<Result<void>> add_lock_verification(KernelRequest& request, uint32_t opcode
   return run_after_verification(request, std::move(attempt));
 }
 
-Task<Result<void>> repeat_lock_verification(KernelRequest& request) {
+Task<Result<void>> repeat_lock_verification(KernelRequest& request, ChangeGuards& guards) {
   if (request.get_context().get_time() < request.get_start_time() + kVerificationTimeout ||
       !may_have_locks(request)) {
     co_return Result<void>{};
   }
-  co_return co_await verify_locks_before_change(request);
+  co_return co_await verify_locks_before_change(request, guards);
 }
 
 }  // namespace quorumfs

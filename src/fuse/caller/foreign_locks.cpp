@@ -70,27 +70,35 @@ Task<std::vector<MountLocks>> run_search_on_loop(LockSearch search) { co_return 
 
 }  // namespace
 
-Task<Result<void>> verify_foreign_locks(Client& client, pid_t thread_id, uint32_t session_id,
-                                        Deadline deadline, LockSearchRunner run_search) {
-  if (!has_foreign_lock_records(client, session_id)) co_return Result<void>{};
+Task<Result<ChangeGuard>> verify_foreign_locks(Client& client, pid_t thread_id,
+                                               RecordedChange change, Deadline deadline,
+                                               LockSearchRunner run_search) {
+  const uint32_t session_id = change.process_session_id;
+  if (!has_foreign_lock_records(client, session_id)) co_return ChangeGuard();
+  // A release that starts during the search must find the record.
+  ChangeGuard guard = record_change(client, change);
   const LockSearch search =
       std::bind_front(find_foreign_locks, client.get_cluster_view().get_map()->cluster_id(),
                       client.get_metadata_session().get_client_id(), thread_id, session_id);
   std::vector<MountLocks> mounts = co_await run_search(search);
   while (true) {
     const Result<void> result = co_await verify_mounts(client, mounts, deadline);
-    if (!has_error(result, ErrorCode::kLockLost)) co_return result;
+    if (result) co_return mounts.empty() ? ChangeGuard() : std::move(guard);
+    if (!has_error(result, ErrorCode::kLockLost)) co_return Failure(result.error());
     // A concurrent unlock can overtake the renewal. It removes its record first.
     std::vector<MountLocks> current_mounts = co_await run_search(search);
-    if (current_mounts == mounts) co_return result;
+    if (current_mounts == mounts) co_return Failure(result.error());
     mounts = std::move(current_mounts);
   }
 }
 
 void enable_lock_fencing(Client& client) {
-  client.get_lock_manager().set_change_check([&client](Deadline deadline) {
-    return verify_foreign_locks(client, getpid(), getsid(0), deadline, run_search_on_loop);
-  });
+  client.get_lock_manager().set_change_check(
+      [&client](PartitionId partition_id, Deadline check_deadline, Deadline change_deadline) {
+        return verify_foreign_locks(
+            client, getpid(), {static_cast<uint32_t>(getsid(0)), partition_id, change_deadline},
+            check_deadline, run_search_on_loop);
+      });
 }
 
 }  // namespace quorumfs

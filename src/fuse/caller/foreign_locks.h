@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "fuse/caller/change_records.h"
 #include "fuse/caller/lock_records.h"
 
 namespace quorumfs {
@@ -13,8 +14,10 @@ using LockSearchRunner = std::function<Task<std::vector<MountLocks>>(LockSearch)
 
 // Like LockManager::verify_locks(), for the locks of this machine's other mounts under which the
 // thread may be running. Those of a mount that has ended are lost, until their files are closed.
-Task<Result<void>> verify_foreign_locks(Client& client, pid_t thread_id, uint32_t session_id,
-                                        Deadline deadline, LockSearchRunner run_search);
+// If there are any, the result keeps them from passing on before `change` is settled.
+Task<Result<ChangeGuard>> verify_foreign_locks(Client& client, pid_t thread_id,
+                                               RecordedChange change, Deadline deadline,
+                                               LockSearchRunner run_search);
 
 // Makes `client` run that check for its own process before each change.
 void enable_lock_fencing(Client& client);

@@ -1,64 +1,24 @@
 #include "fuse/caller/lock_records.h"
 
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <array>
 #include <filesystem>
 
 #include "client/client.h"
 #include "common/log.h"
+#include "fuse/caller/change_records.h"
+#include "fuse/caller/record_names.h"
 
 namespace quorumfs {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kSystemDirectory = "/run/quorumfs-locks";
 constexpr mode_t kDirectoryMode = 0755;
 // Another mount removes the directory of a session together with its own last record there.
 constexpr int kMaxCreationAttemptCount = 8;
-
-// The last one is for this process's own records. Root does not read those of other users, whose
-// symlinks could make it wait for any file system.
-std::vector<fs::path> list_root_directories() {
-  if (geteuid() == 0) return {kSystemDirectory};
-  return {kSystemDirectory, fmt::format("/run/user/{}/quorumfs-locks", geteuid())};
-}
-
-uint64_t get_pid_namespace_id() {
-  static const uint64_t namespace_id = [] {
-    struct stat status{};
-    stat("/proc/self/ns/pid", &status);
-    return status.st_ino;
-  }();
-  return namespace_id;
-}
-
-template <typename... Numbers>
-std::string format_name(Numbers... numbers) {
-  return fmt::format("{:x}", fmt::join(std::array{static_cast<uint64_t>(numbers)...}, "-"));
-}
-
-// Returns the entries of `directory` whose names format_name() has made of `kCount` numbers.
-template <size_t kCount>
-std::vector<std::pair<fs::path, std::array<uint64_t, kCount>>> list_entries(
-    const fs::path& directory) {
-  std::vector<std::pair<fs::path, std::array<uint64_t, kCount>>> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
-    const std::vector<std::string> fields = absl::StrSplit(entry->path().filename().native(), '-');
-    std::array<uint64_t, kCount> numbers{};
-    bool is_valid = fields.size() == kCount;
-    for (size_t i = 0; is_valid && i < kCount; ++i)
-      is_valid = absl::SimpleHexAtoi(fields[i], &numbers[i]);
-    if (is_valid) entries.emplace_back(entry->path(), numbers);
-  }
-  return entries;
-}
 
 uint64_t get_cluster_id(Client& client) {
   return client.get_cluster_view().get_map()->cluster_id();
@@ -66,10 +26,10 @@ uint64_t get_cluster_id(Client& client) {
 
 // Returns the directories of the mounts, each with its client id and device number.
 auto list_mount_directories(uint64_t cluster_id, uint32_t session_id) {
-  const std::string name = format_name(cluster_id, get_pid_namespace_id(), session_id);
-  decltype(list_entries<2>({})) directories;
-  for (const fs::path& root : list_root_directories())
-    std::ranges::move(list_entries<2>(root / name), std::back_inserter(directories));
+  const std::string name = format_record_name(cluster_id, get_pid_namespace_id(), session_id);
+  decltype(list_records<2>({})) directories;
+  for (const fs::path& root : list_record_directories())
+    std::ranges::move(list_records<2>(root / name), std::back_inserter(directories));
   return directories;
 }
 
@@ -120,7 +80,7 @@ std::vector<MountLocks> read_lock_records(uint64_t cluster_id, uint32_t process_
   std::vector<MountLocks> mounts;
   for (const auto& [path, ids] : list_mount_directories(cluster_id, process_session_id)) {
     MountLocks& mount = mounts.emplace_back(ids[0], ids[1], is_mount_running(path));
-    for (const auto& [record_path, numbers] : list_entries<5>(path)) {
+    for (const auto& [record_path, numbers] : list_records<5>(path)) {
       mount.locks.push_back({.inode_id = numbers[0],
                              .owner = numbers[1],
                              .is_flock = numbers[2] != 0,
@@ -136,8 +96,8 @@ LockRecorder::~LockRecorder() { client_.get_lock_manager().set_lock_observer(nul
 
 void LockRecorder::start_recording(dev_t device_number) {
   device_number_ = device_number;
-  for (const auto& [session_path, ids] : list_entries<3>(list_root_directories().back())) {
-    for (const auto& [path, mount_ids] : list_entries<2>(session_path)) {
+  for (const auto& [session_path, ids] : list_records<3>(list_record_directories().back())) {
+    for (const auto& [path, mount_ids] : list_records<2>(session_path)) {
       if (mount_ids[0] == client_.get_metadata_session().get_client_id() || is_mount_running(path))
         continue;
       // The kernel reuses a device number only after the last descriptor of its mount is closed.
@@ -151,6 +111,8 @@ void LockRecorder::start_recording(dev_t device_number) {
   }
   client_.get_lock_manager().set_lock_observer(
       std::bind_front(&LockRecorder::update_records, this));
+  client_.get_lock_manager().set_release_barrier(
+      std::bind_front(wait_for_recorded_changes, std::ref(client_)));
 }
 
 std::vector<int> LockRecorder::list_descriptors() const {
@@ -167,8 +129,8 @@ void LockRecorder::update_records(InodeId inode_id) {
   for (const ExclusiveLock& lock : client_.get_lock_manager().list_exclusive_locks(inode_id)) {
     if (lock.process_session_id == kNoProcessSessionId) continue;
     Record record(lock.process_session_id,
-                  format_name(inode_id, lock.owner, lock.is_flock, lock.process_id,
-                              lock.request_time.time_since_epoch().count()));
+                  format_record_name(inode_id, lock.owner, lock.is_flock, lock.process_id,
+                                     lock.request_time.time_since_epoch().count()));
     const Result<void> result = old_records.erase(record) > 0 ? Result<void>{} : add_record(record);
     if (result) {
       records.insert(std::move(record));
@@ -189,10 +151,11 @@ Result<void> LockRecorder::add_record(const Record& record) {
   const auto& [session_id, name] = record;
   if (!directories_.contains(session_id)) {
     const fs::path path =
-        list_root_directories().back() /
-        format_name(get_cluster_id(client_), get_pid_namespace_id(), session_id) /
-        format_name(client_.get_metadata_session().get_client_id(), device_number_);
+        list_record_directories().back() /
+        format_record_name(get_cluster_id(client_), get_pid_namespace_id(), session_id) /
+        format_record_name(client_.get_metadata_session().get_client_id(), device_number_);
     QFS_ASSIGN_OR_RETURN(Descriptor descriptor, create_locked_directory(path));
+    create_change_directory();
     directories_.emplace(session_id, SessionDirectory{path, std::move(descriptor)});
   }
   SessionDirectory& directory = directories_.at(session_id);

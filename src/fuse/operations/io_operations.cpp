@@ -506,10 +506,11 @@ KernelRequest::Handler write_pages(KernelRequest& request, WriteArguments write)
   const Range pages{write.offset, write.offset + write.data.size()};
   PageAccessQueue::Access access(node->mapping.accesses, PageAccessQueue::Kind::kPageWrite, pages);
   context.open_file_updater.record_kernel_size(*node, pages.end);
+  ChangeGuards guards;
   const auto verify_locks = std::bind_front(
       verify_locks_before_page_write, std::ref(context), origin.thread_id,
       context.open_files.at(write.open_handle).process_session_id.value_or(kNoProcessSessionId),
-      node->handle.inode_id);
+      node->handle.inode_id, std::ref(guards));
   const PageWriter::Target target{node->handle, node->mapping.shared_pages, verify_locks,
                                   context.open_file_updater.make_store_order_check(*node, pages)};
   bool is_answered = false;

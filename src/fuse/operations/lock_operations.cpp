@@ -258,7 +258,7 @@ Task<void> release_owner_locks(MountContext& context, MountNode& node, uint64_t 
   if (node.lock_owners.erase({owner, is_flock}) == 0) co_return;
   node.mapping.shared_pages.record_lock(release);
   co_await run_with_deadline(
-      context.client.get_lock_manager().set_lock(node.handle.inode_id, release),
+      context.client.get_lock_manager().release_closed_owner(node.handle.inode_id, release),
       context.get_time() + kReleaseTimeout);
 }
 
