@@ -1,5 +1,6 @@
 #include "admin/replica_verification.h"
 
+#include "admin/backup/backup_completeness.h"
 #include "admin/group_replicas.h"
 #include "admin/replica_snapshot.h"
 #include "io/runtime/concurrent_loop.h"
@@ -41,6 +42,7 @@ class GroupVerification {
   Task<Result<void>> compare_and_replace(bool replaces_replicas) {
     for (int replacement_count = 0;; ++replacement_count) {
       QFS_CO_RETURN_IF_ERROR(co_await read_digests_with_retries());
+      QFS_CO_RETURN_IF_ERROR(co_await find_incomplete_replicas());
       QFS_CO_ASSIGN_OR_RETURN(const std::vector<NodeId> differing_ids, report_differences());
       QFS_CO_RETURN_IF_ERROR(check_all_members_compared());
       if (differing_ids.empty()) co_return {};
@@ -94,6 +96,50 @@ class GroupVerification {
     co_return co_await run_for_snapshots(snapshots_, &ReplicaSnapshot::read_remaining_pages);
   }
 
+  // Returns whether the replica has all the rows that its other rows count.
+  Task<Result<bool>> check_completeness(NodeId node_id) {
+    const std::optional<Peer> peer = cluster_.view.find_peer(node_id);
+    if (!peer) co_return make_error(ErrorCode::kNotFound, "node_id={:016x} was removed", node_id);
+    ReplicaSnapshot snapshot(cluster_, *peer, group_id_, ReplicaSnapshot::Contents::kRecords);
+    BackupCompleteness completeness;
+    do {
+      QFS_CO_RETURN_IF_ERROR(co_await snapshot.read_next_page());
+      proto::KeyValueRecordList list;
+      if (!list.ParseFromString(snapshot.get_page().encoded_records()))
+        co_return make_error(ErrorCode::kProtocolError, "malformed encoded_records");
+      proto::BackupPage page;
+      page.set_partition_id(group_id_);
+      page.set_last_index(snapshot.get_last_index());
+      page.mutable_records()->Swap(list.mutable_records());
+      completeness.add_page(page);
+    } while (snapshot.has_next_page());
+    std::ignore = co_await snapshot.release_snapshot();
+    co_return completeness.check_partition(group_id_).has_value();
+  }
+
+  // An incomplete replica can have the most records, because it misses deletions. A check that all
+  // replicas fail decides nothing, because an old recovery can have left wrong counts.
+  Task<Result<void>> find_incomplete_replicas() {
+    incomplete_ids_.clear();
+    std::map<std::pair<uint64_t, uint64_t>, std::vector<NodeId>> node_ids_by_digest;
+    for (const ReplicaSnapshot& snapshot : snapshots_) {
+      const proto::RecordDigest& digest = snapshot.get_digest();
+      node_ids_by_digest[{digest.record_count(), digest.checksum_sum()}].push_back(
+          snapshot.get_node_id());
+    }
+    if (group_id_ == kControllerGroupId || node_ids_by_digest.size() == 1) co_return {};
+    for (const auto& [digest, node_ids] : node_ids_by_digest) {
+      QFS_CO_ASSIGN_OR_RETURN(const bool is_complete, co_await check_completeness(node_ids.back()));
+      if (!is_complete) incomplete_ids_.insert(node_ids.begin(), node_ids.end());
+    }
+    if (incomplete_ids_.size() == snapshots_.size()) incomplete_ids_.clear();
+    co_return {};
+  }
+
+  bool is_incomplete(const ReplicaSnapshot& snapshot) const {
+    return incomplete_ids_.contains(snapshot.get_node_id());
+  }
+
   // Prints and returns the nodes whose digest is not the correct one.
   // Errors: kCorruption if one of them may have the correct records.
   Result<std::vector<NodeId>> report_differences() const {
@@ -103,8 +149,10 @@ class GroupVerification {
       });
     };
     const auto has_most_records = [&](const ReplicaSnapshot& snapshot) {
+      if (is_incomplete(snapshot)) return false;
       return std::ranges::all_of(snapshots_, [&](const ReplicaSnapshot& other) {
-        return other.get_digest().record_count() <= snapshot.get_digest().record_count();
+        return is_incomplete(other) ||
+               other.get_digest().record_count() <= snapshot.get_digest().record_count();
       });
     };
     auto reference = std::ranges::max_element(snapshots_, {}, count_equal_snapshots);
@@ -132,6 +180,15 @@ class GroupVerification {
                         "records, so none is replaced");
     }
     if (is_decided) return differing_ids;
+    if (is_incomplete(*reference)) {
+      const auto complete = std::ranges::find_if_not(
+          snapshots_, [&](const ReplicaSnapshot& snapshot) { return is_incomplete(snapshot); });
+      return make_error(ErrorCode::kCorruption,
+                        "{} replicas lack records that their other records count, so none is "
+                        "replaced unless --source names a complete one, such as {}",
+                        incomplete_ids_.size(),
+                        get_node_name(cluster_.view, complete->get_node_id()));
+    }
     return make_error(ErrorCode::kCorruption,
                       "{}, so none is replaced unless --source names a replica with the most "
                       "records; see docs/operations.md",
@@ -175,6 +232,7 @@ class GroupVerification {
   const NodeId source_id_;
   const std::string group_name_;
   std::vector<ReplicaSnapshot> snapshots_;
+  std::set<NodeId> incomplete_ids_;
 };
 
 }  // namespace

@@ -174,6 +174,7 @@ class RaftReplica final : public Replica {
   bool is_descriptor_durable_ = true;
   bool is_flushing_write_buffer_ = false;
   bool is_fetching_snapshot_ = false;
+  bool has_started_copy_ = false;
   // The journal sequence of each outstanding write.
   std::deque<uint64_t> journal_sequences_;
   std::vector<raft::OutgoingMessage> outgoing_messages_;

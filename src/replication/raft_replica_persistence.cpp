@@ -112,7 +112,10 @@ Task<Result<void>> RaftReplica::fetch_and_install_snapshot() {
   // A stop of the node cancels the copy, whose records must then remain for the next start.
   Duration erasure_delay = raft::kMaxCatchUpInterruption;
   absl::Cleanup erase_staged_records = [&] { storage.erase_data(data_id, erasure_delay); };
-  Result<proto::SnapshotMetadata> result = co_await copy_snapshot(environment_, *this, position);
+  const CopySource source =
+      std::exchange(has_started_copy_, true) ? CopySource::kLeader : CopySource::kReplacedMember;
+  Result<proto::SnapshotMetadata> result =
+      co_await copy_snapshot(environment_, *this, position, source);
   erasure_delay = 0s;
   // The source of the interrupted copy has dropped its snapshot, or no longer leads.
   if (position.snapshot_id != 0 && has_error(result, ErrorCode::kNotFound))

@@ -134,12 +134,17 @@ Result<void> BackupCompleteness::check_complete() const {
   for (const auto& [id, partition] : partitions_)
     max_fence_epoch = std::max(max_fence_epoch, partition.get_fence_epoch());
   for (const auto& [id, partition] : partitions_) {
-    QFS_RETURN_IF_ERROR(check_header(id, partition));
-    QFS_RETURN_IF_ERROR(check_counters(id, partition));
-    QFS_RETURN_IF_ERROR(check_digests(id, partition));
+    QFS_RETURN_IF_ERROR(check_partition(id));
     QFS_RETURN_IF_ERROR(check_named_rows(id, partition, max_fence_epoch));
   }
   return check_link_count(max_fence_epoch);
+}
+
+Result<void> BackupCompleteness::check_partition(PartitionId id) const {
+  const PartitionSummary& partition = partitions_.at(id);
+  QFS_RETURN_IF_ERROR(check_header(id, partition));
+  QFS_RETURN_IF_ERROR(check_counters(id, partition));
+  return check_digests(id, partition);
 }
 
 Result<void> BackupCompleteness::check_header(PartitionId id, const PartitionSummary& partition) {

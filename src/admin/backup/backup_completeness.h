@@ -21,6 +21,8 @@ class BackupCompleteness {
   void add_page(const proto::BackupPage& page);
   // Requires all pages. Errors: kCorruption.
   Result<void> check_complete() const;
+  // The part of that check which needs only the pages of one partition.
+  Result<void> check_partition(PartitionId id) const;
 
  private:
   // A multiset of rows, each of which is identified by a part of its key.

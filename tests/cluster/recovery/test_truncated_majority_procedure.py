@@ -1,9 +1,12 @@
 """The action of docs/operations.md for the outcome `none is replaced` of `verify-replicas`."""
 
+import re
+
 import pytest
 
 from administration import check_snapshots_and_mirrors
-from known_issue import KnownIssue, check_known_issue
+from library_support import quorumfs
+from local_cluster import wait_until
 from test_truncated_replicas import (
     FILE_COUNT, erase_last_rows, start_with_truncated_replicas, wait_for_comparison)
 
@@ -12,7 +15,7 @@ def get_partition(cluster):
     return cluster.get_report("status")["partitions"][0]
 
 
-def start_with_truncated_leader(start_cluster, tmp_path, node_count, truncated_count):
+def start_with_truncated_followers(start_cluster, tmp_path, node_count, truncated_count):
     """Returns the cluster, the names of the truncated replicas' nodes, and that of another."""
     cluster = start_cluster(node_count=node_count, mount_count=0, arguments=["--partitions", 1])
     (tmp_path / "tree").mkdir()
@@ -31,12 +34,21 @@ def start_with_truncated_leader(start_cluster, tmp_path, node_count, truncated_c
         erase_last_rows(cluster.directory / name / "replication/store", b"D", 10)
         cluster.start()
         wait_for_comparison(cluster)
+    return cluster, names, partition["leader"]
+
+
+def move_leadership(cluster, names):
     while (leader := get_partition(cluster)["leader"]) not in names:
         cluster.kill_nodes([int(leader.removeprefix("node."))])
         cluster.start()
         wait_for_comparison(cluster)
+
+
+def start_with_truncated_leader(*arguments):
+    cluster, names, complete_name = start_with_truncated_followers(*arguments)
+    move_leadership(cluster, names)
     assert "none is replaced" in wait_for_comparison(cluster).stdout
-    return cluster, names, partition["leader"]
+    return cluster, names, complete_name
 
 
 @pytest.mark.parametrize("truncated_count", [6, 8])
@@ -61,15 +73,33 @@ def test_named_source_is_never_replaced(start_cluster, tmp_path):
     assert f"{names[0]} differs" in wait_for_comparison(cluster).stdout
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="a new member copies a truncated leader")
-def test_drains_replace_a_truncated_majority(start_cluster, tmp_path):
+def test_drains_keep_the_complete_replicas(start_cluster, tmp_path):
     cluster, names, _ = start_with_truncated_leader(start_cluster, tmp_path, 20, 6)
-    while names:
-        leader = get_partition(cluster)["leader"]
-        name = leader if leader in names else names[0]
-        names.remove(name)
+    for name in set(get_partition(cluster)["members"]) - set(names):
         cluster.run_command("admin", "drain", name, "--timeout", 60)
-    result = wait_for_comparison(cluster)
-    entry_count = len(cluster.run_command("ls", "/tree").stdout.split())
-    check_known_issue(result.returncode == 0 and entry_count == FILE_COUNT,
-                      f"/tree has {entry_count} of {FILE_COUNT} entries: {result.stdout}")
+    output = wait_for_comparison(cluster).stdout
+    complete_names = re.findall(r"partition 0: (\S+) differs", output)
+    assert len(complete_names) == 3, output
+    cluster.run_command("admin", "verify-replicas", "--replace", "--source", complete_names[0])
+    assert len(cluster.run_command("ls", "/tree").stdout.split()) == FILE_COUNT
+
+
+def test_majority_that_has_missed_deletions_replaces_no_complete_replica(start_cluster, tmp_path):
+    def find_larger_majority():
+        output = wait_for_comparison(cluster).stdout
+        counts = re.search(rf"{source} differs: (\d+) records .* expected (\d+)", output)
+        return int(counts[1]) < int(counts[2])
+
+    cluster, names, source = start_with_truncated_followers(start_cluster, tmp_path, 14, 6)
+    move_leadership(cluster, set(get_partition(cluster)["members"]) - set(names))
+    deleted_names = sorted(f"frame-{index}" for index in range(FILE_COUNT))[-10:]
+    # Unlike `rm`, this sends no lookup, which a truncated follower could answer.
+    client = quorumfs.FileSystem(cluster.config_path)
+    for name in deleted_names:
+        client.unlink(f"/tree/{name}")
+    wait_until(find_larger_majority)
+    result = cluster.run_command("admin", "verify-replicas", "--replace", check=False)
+    assert result.returncode == 1 and "none is replaced" in result.stdout
+    cluster.run_command("admin", "verify-replicas", "--replace", "--source", source)
+    assert len(cluster.run_command("ls", "/tree").stdout.split()) == FILE_COUNT - 10
+    cluster.run_command("fsck")
