@@ -1,6 +1,10 @@
+#include <absl/hash/hash.h>
+
 #include "cli/files/file_command.h"
 #include "cli/files/tree_operation.h"
+#include "client/attribute_conversion.h"
 #include "client/immutable/writer_registry.h"
+#include "client/metadata_session.h"
 #include "client/overload_retry.h"
 #include "client/path_resolution.h"
 #include "client/tree/rollback_detector.h"
@@ -11,7 +15,20 @@
 namespace quorumfs {
 namespace {
 
-using Flag = std::optional<bool> AttributeChanges::*;
+using FlagChange = std::optional<bool> AttributeChanges::*;
+using Flag = bool FileAttributes::*;
+
+// A rename can move an entry from where a pass has not been to where it has been. So passes are
+// repeated until two see the same directories, or up to this count in a tree that keeps changing.
+constexpr int kMaxPassCount = 8;
+
+struct Pass {
+  bool is_first = false;
+  // Covers the ctime that each directory had before its listing.
+  uint64_t directory_digest = 0;
+  // Of one entry that lacked the state, or empty.
+  std::string changed_path;
+};
 
 // A file as it was when it got the attribute. Compaction would change its version.
 struct UnfrozenFile {
@@ -27,8 +44,21 @@ Task<Result<FileAttributes>> freeze_if_unchanged(Client& client, UnfrozenFile fi
   co_return co_await client.get_writer_registry().freeze_idle_file(file.handle);
 }
 
+// Client::get_attributes() can return an old ctime of a leased directory. Errors: kFileGone.
+Task<Result<FileAttributes>> fetch_current_attributes(Client& client, InodeId inode_id) {
+  proto::GetAttributesRequest request;
+  request.add_inode_ids(inode_id);
+  QFS_CO_ASSIGN_OR_RETURN(const proto::GetAttributesResponse response,
+                          co_await client.get_metadata_session().send_query(
+                              get_inode_partition(inode_id), kGetAttributes, std::move(request),
+                              client.get_operation_deadline()));
+  if (response.attributes().empty() || response.attributes(0).inode_id() == 0)
+    co_return make_error(ErrorCode::kFileGone, "inode_id={} was deleted", inode_id);
+  co_return to_file_attributes(response.attributes(0));
+}
+
 // Sets or clears a flag that new regular files and directories inherit from their directory.
-template <Flag kFlag>
+template <FlagChange kChange, Flag kFlag>
 class InheritedFlagCommand final : public FileCommand {
   void add_command_options(CLI::App& app) override {
     app.add_option("STATE", state_, "on or off")->required()->check(CLI::IsMember({"on", "off"}));
@@ -70,34 +100,66 @@ class InheritedFlagCommand final : public FileCommand {
       co_return make_error(ErrorCode::kInvalidArgument, "{} is not a regular file or a directory",
                            path);
     }
-    co_return co_await change_inode(
-        client, operation,
-        {.entry = {.inode_id = attributes.handle.inode_id, .file_type = attributes.mode & S_IFMT},
-         .path = path});
+    const VisitedEntry root{
+        .entry = {.inode_id = attributes.handle.inode_id, .file_type = attributes.mode & S_IFMT},
+        .path = path};
+    const uint64_t error_count = operation.get_error_count();
+    Pass pass{.is_first = true};
+    QFS_CO_RETURN_IF_ERROR(co_await change_inode(client, operation, pass, root));
+    if (!attributes.is_directory() || !options_.is_recursive) co_return {};
+    for (int pass_count = 1; pass_count < kMaxPassCount; ++pass_count) {
+      if (operation.get_error_count() > error_count) co_return {};
+      const uint64_t previous_digest = std::exchange(pass, {}).directory_digest;
+      QFS_CO_RETURN_IF_ERROR(co_await change_inode(client, operation, pass, root));
+      if (pass.directory_digest == previous_digest && pass.changed_path.empty()) co_return {};
+    }
+    if (pass.changed_path.empty()) co_return {};
+    co_return make_error(ErrorCode::kBusy,
+                         "entries with the old state, such as {}, keep moving in or into {}; "
+                         "repeat the command later",
+                         pass.changed_path, path);
+  }
+
+  // A tree can contain published ones.
+  bool needs_change(const FileAttributes& inode) const {
+    return inode.*kFlag != (state_ == "on") && !inode.is_immutable;
+  }
+
+  Task<Result<FileAttributes>> set_flag(Client& client, Pass& pass, const VisitedEntry& visited) {
+    const FileHandle handle{visited.entry.inode_id, 0};
+    if (!pass.is_first) {
+      const std::optional<FileAttributes>& listed = visited.entry.attributes;
+      if (listed && !needs_change(*listed)) co_return *listed;
+      Result<FileAttributes> current = co_await fetch_current_attributes(client, handle.inode_id);
+      if (!current || !needs_change(*current)) co_return current;
+    }
+    AttributeChanges changes;
+    changes.*kChange = state_ == "on";
+    QFS_CO_ASSIGN_OR_RETURN(FileAttributes inode, co_await client.set_attributes(handle, changes));
+    pass.changed_path = visited.path;
+    if (changes.is_write_once == true && options_.is_recursive && inode.needs_writer_registration())
+      unfrozen_files_.push_back({inode.handle, inode.size, inode.mtime_ns});
+    co_return inode;
   }
 
   // A directory changes before it is listed, so that no concurrently created entry is missed.
-  Task<Result<void>> change_inode(Client& client, TreeOperation& operation, VisitedEntry visited) {
+  Task<Result<void>> change_inode(Client& client, TreeOperation& operation, Pass& pass,
+                                  VisitedEntry visited) {
     const uint32_t mode = visited.entry.file_type;
     if (!S_ISDIR(mode) && !S_ISREG(mode)) co_return Result<void>{};
-    AttributeChanges changes;
-    changes.*kFlag = state_ == "on";
-    const Result<FileAttributes> result =
-        co_await client.set_attributes({visited.entry.inode_id, 0}, changes);
-    if (changes.is_write_once == true && options_.is_recursive && result &&
-        result->needs_writer_registration()) {
-      unfrozen_files_.push_back({result->handle, result->size, result->mtime_ns});
-    }
-    // A tree can contain published ones.
+    const Result<FileAttributes> result = co_await set_flag(client, pass, visited);
     if (has_error(result, ErrorCode::kNotPermitted) && visited.parent != nullptr)
       co_return Result<void>{};
     if (!result)
       co_return add_path_to_error(
           visited.path, co_await ignore_error_if_removed(client, visited, Failure(result.error())));
-    if (!S_ISDIR(mode) || !options_.is_recursive) co_return Result<void>{};
+    if (!S_ISDIR(mode) || !options_.is_recursive || result->is_immutable) co_return Result<void>{};
+    pass.directory_digest += absl::HashOf(visited.entry.inode_id, result->ctime_ns);
+    const DirectoryReader reader(visited.entry.inode_id, /*include_attributes=*/!pass.is_first);
     co_return co_await visit_unmoved_entries(
         client, operation, visited,
-        [&](const VisitedEntry& child) { return change_inode(client, operation, child); });
+        [&](const VisitedEntry& child) { return change_inode(client, operation, pass, child); },
+        make_page_reader(client, visited.path, reader));
   }
 
   std::string state_;
@@ -106,11 +168,16 @@ class InheritedFlagCommand final : public FileCommand {
   std::vector<UnfrozenFile> unfrozen_files_;
 };
 
-const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_buffered>> kBuffering{
-    "buffering", "Let mounts buffer the writes to files until fsync or close, or stop that"};
-const CommandRegistration<InheritedFlagCommand<&AttributeChanges::is_write_once>> kWriteOnce{
-    "write-once", "Freeze files at their last close, so that mounts cache them, or stop that"};
-const CommandRegistration<InheritedFlagCommand<&AttributeChanges::allows_unlinked_writes>>
+const CommandRegistration<
+    InheritedFlagCommand<&AttributeChanges::is_buffered, &FileAttributes::is_buffered>>
+    kBuffering{"buffering",
+               "Let mounts buffer the writes to files until fsync or close, or stop that"};
+const CommandRegistration<
+    InheritedFlagCommand<&AttributeChanges::is_write_once, &FileAttributes::is_write_once>>
+    kWriteOnce{"write-once",
+               "Freeze files at their last close, so that mounts cache them, or stop that"};
+const CommandRegistration<InheritedFlagCommand<&AttributeChanges::allows_unlinked_writes,
+                                               &FileAttributes::allows_unlinked_writes>>
     kTemporaryFiles{"temporary-files",
                     "Let a mount keep writing an open file that it has unlinked, or stop that"};
 

@@ -5,7 +5,6 @@ import subprocess
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from library_support import quorumfs
 from local_cluster import BINARY, wait_until
 
@@ -53,9 +52,15 @@ def test_recursive_flag_change_across_a_restore_fails(cluster, tmp_path):
     assert status == 1 and "was restored or recovered" in error_text, error_text
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="flag-skips-renamed-directory")
 def test_recursive_flag_change_reaches_a_renamed_directory(cluster):
     status, error_text = run_paused_command(cluster, "mv", "/show/shot", "/show/final")
     assert status == 0, error_text
-    check_known_issue(is_write_once(cluster, "/show/final" + DEEPEST_SUFFIX),
-                      "the command skipped the rest of the renamed directory")
+    assert is_write_once(cluster, "/show/final" + DEEPEST_SUFFIX)
+
+
+def test_recursive_flag_change_reaches_a_file_that_moves_to_a_listed_directory(cluster):
+    path = f"/show/shot{DEEPEST_SUFFIX}/frame"
+    cluster.run_command("put", "-", path, input="")
+    status, error_text = run_paused_command(cluster, "mv", path, "/show/frame")
+    assert status == 0, error_text
+    assert is_write_once(cluster, "/show/frame")
