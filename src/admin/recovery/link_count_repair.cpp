@@ -7,6 +7,7 @@
 #include "admin/procedure_resumer.h"
 #include "admin/recovery/correction_plan.h"
 #include "admin/recovery/orphaned_branches.h"
+#include "admin/recovery/stray_inodes.h"
 #include "io/runtime/concurrent_loop.h"
 #include "maintenance/operations/partition_check.h"
 #include "maintenance/operations/volume_check.h"
@@ -25,6 +26,8 @@ constexpr size_t kConcurrentScanCount = 4;
 constexpr size_t kConcurrentCorrectionCount = 32;
 // Until its directory is corrected, a new inode gets the volume of an undone conversion too.
 constexpr int kMaxReversalPassCount = 3;
+// Directories and then their files need one pass each, and both again for those created meanwhile.
+constexpr int kMaxStrayPassCount = 8;
 
 // The result is above the ids in the map, and differs from that of a concurrent command.
 uint64_t make_repair_id(AdminContext& cluster) {
@@ -109,6 +112,10 @@ class NamespaceRepair {
     return enclosing_ids;
   }
 
+  Task<Result<proto::VolumeList>> fetch_catalog() {
+    return query_partition(cluster_.group_client, kCatalogPartitionId, kListVolumes);
+  }
+
   Task<Result<proto::SnapshotList>> fetch_snapshots(VolumeId volume_id) {
     proto::ListSnapshotsRequest request;
     request.set_volume_id(volume_id);
@@ -121,20 +128,75 @@ class NamespaceRepair {
     co_return !list.snapshots().empty() || list.unfinished_count() > 0;
   }
 
+  // Neither volume takes a snapshot until correct_volumes() corrects or erases this record.
+  Task<Result<proto::CorrectNamespaceResponse>> prevent_snapshots(VolumeId volume_id,
+                                                                  VolumeId enclosing_id) {
+    proto::CorrectNamespaceRequest request;
+    *request.mutable_state() = state_;
+    request.set_inode_id(volume_id);
+    request.mutable_catalog_change()->set_volume_id(volume_id);
+    request.mutable_catalog_change()->set_parent_volume_id(enclosing_id);
+    request.mutable_catalog_change()->set_is_converting(true);
+    co_return co_await send_correction(kRootInodeId, request);
+  }
+
+  Task<Result<void>> set_volume(InodeId inode_id, VolumeId volume_id) {
+    proto::CorrectNamespaceRequest request;
+    *request.mutable_state() = state_;
+    request.set_inode_id(inode_id);
+    request.set_volume_id(volume_id);
+    QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode_id, request));
+    co_return {};
+  }
+
+  std::map<VolumeId, StrayInodes> find_correctable_strays() const {
+    if (!cluster_.view.check_feature(kCorrectionsFeature)) return {};
+    return find_stray_inodes(names_.get_inodes());
+  }
+
+  // Gives them their directory's volume. As in prepare_reversals(), neither may have snapshots.
+  Task<Result<void>> correct_stray_inodes() {
+    std::set<VolumeId> skipped_ids;
+    for (int pass_index = 0; pass_index < kMaxStrayPassCount; ++pass_index) {
+      bool has_corrected_inodes = false;
+      for (const auto& [volume_id, strays] : find_correctable_strays()) {
+        if (skipped_ids.contains(volume_id)) continue;
+        const VolumeId enclosing_id = strays.enclosing_volume_id;
+        QFS_CO_RETURN_IF_ERROR(co_await prevent_snapshots(volume_id, enclosing_id));
+        QFS_CO_ASSIGN_OR_RETURN(const bool has_own_snapshots, co_await has_snapshots(volume_id));
+        QFS_CO_ASSIGN_OR_RETURN(const bool has_enclosing_snapshots,
+                                co_await has_snapshots(enclosing_id));
+        const std::string description = fmt::format(
+            "{} inodes of the volume {}, such as {}, are outside its tree", strays.inode_ids.size(),
+            names_.get_path(volume_id), names_.get_path(strays.inode_ids.front()));
+        if (has_own_snapshots || has_enclosing_snapshots) {
+          skipped_ids.insert(volume_id);
+          cluster_.report_progress(
+              "{}. Move them there, or delete the snapshots of both volumes and repeat this "
+              "command.",
+              description);
+          continue;
+        }
+        const std::vector<InodeId>& inode_ids = strays.inode_ids;
+        QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+            inode_ids.size(), kConcurrentCorrectionCount,
+            [&](size_t index) { return set_volume(inode_ids[index], enclosing_id); }));
+        cluster_.report_progress("Corrected: {}.", description);
+        has_corrected_inodes = true;
+      }
+      if (!has_corrected_inodes) break;
+      QFS_CO_RETURN_IF_ERROR(co_await scan_names());
+    }
+    co_return {};
+  }
+
   // Returns those of find_undone_conversions() where neither volume has snapshots. The inodes have
   // preserved no versions for the enclosing volume's, and would show later changes there. Their own
   // volume's snapshots would lose them.
   Task<Result<std::map<VolumeId, VolumeId>>> prepare_reversals() {
     std::map<VolumeId, VolumeId> enclosing_ids;
     for (const auto& [volume_id, enclosing_id] : find_undone_conversions()) {
-      // It prevents new snapshots of both volumes, until correct_volumes() erases it.
-      proto::CorrectNamespaceRequest request;
-      *request.mutable_state() = state_;
-      request.set_inode_id(volume_id);
-      request.mutable_catalog_change()->set_volume_id(volume_id);
-      request.mutable_catalog_change()->set_parent_volume_id(enclosing_id);
-      request.mutable_catalog_change()->set_is_converting(true);
-      QFS_CO_RETURN_IF_ERROR(co_await send_correction(kRootInodeId, request));
+      QFS_CO_RETURN_IF_ERROR(co_await prevent_snapshots(volume_id, enclosing_id));
       QFS_CO_ASSIGN_OR_RETURN(const bool has_own_snapshots, co_await has_snapshots(volume_id));
       QFS_CO_ASSIGN_OR_RETURN(const bool has_enclosing_snapshots,
                               co_await has_snapshots(enclosing_id));
@@ -170,12 +232,7 @@ class NamespaceRepair {
       const auto reverse_conversion = [&](size_t index) -> Task<Result<void>> {
         const proto::InodeAttributes& inode = page.inodes(static_cast<int>(index));
         if (inode.link_count() == 0 || !enclosing_ids.contains(inode.volume_id())) co_return {};
-        proto::CorrectNamespaceRequest request;
-        *request.mutable_state() = state_;
-        request.set_inode_id(inode.inode_id());
-        request.set_volume_id(enclosing_ids.at(inode.volume_id()));
-        QFS_CO_RETURN_IF_ERROR(co_await send_correction(inode.inode_id(), request));
-        co_return {};
+        co_return co_await set_volume(inode.inode_id(), enclosing_ids.at(inode.volume_id()));
       };
       QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
           page.inodes_size(), kConcurrentCorrectionCount, reverse_conversion));
@@ -196,12 +253,12 @@ class NamespaceRepair {
 
   // Makes the catalog and the flags of the entries agree with the inodes.
   Task<Result<void>> correct_volumes(bool have_names_changed) {
-    QFS_CO_ASSIGN_OR_RETURN(
-        const proto::VolumeList catalog,
-        co_await query_partition(cluster_.group_client, kCatalogPartitionId, kListVolumes));
+    QFS_CO_ASSIGN_OR_RETURN(proto::VolumeList catalog, co_await fetch_catalog());
     const bool has_volumes =
         catalog.volumes_size() > 1 || !find_volume_problems(names_, catalog).empty();
     if (have_names_changed && has_volumes) QFS_CO_RETURN_IF_ERROR(co_await scan_names());
+    QFS_CO_RETURN_IF_ERROR(co_await correct_stray_inodes());
+    QFS_CO_ASSIGN_OR_RETURN(catalog, co_await fetch_catalog());
     for (VolumeProblem& problem : find_volume_problems(names_, catalog)) {
       if (!problem.correction) continue;
       *problem.correction->mutable_state() = state_;
@@ -241,13 +298,11 @@ class NamespaceRepair {
     QFS_CO_RETURN_IF_ERROR(co_await fetch_statuses());
     if (std::ranges::none_of(statuses_, &proto::NamespaceStatus::has_unfinished_transactions)) {
       QFS_CO_ASSIGN_OR_RETURN(const CorrectionPlan plan, co_await scan_and_plan_corrections());
-      QFS_CO_ASSIGN_OR_RETURN(
-          const proto::VolumeList catalog,
-          co_await query_partition(cluster_.group_client, kCatalogPartitionId, kListVolumes));
+      QFS_CO_ASSIGN_OR_RETURN(const proto::VolumeList catalog, co_await fetch_catalog());
       const auto has_correction = [](const VolumeProblem& problem) {
         return problem.correction.has_value();
       };
-      if (plan.empty() &&
+      if (plan.empty() && find_correctable_strays().empty() &&
           std::ranges::none_of(find_volume_problems(names_, catalog), has_correction))
         co_return {};
     }

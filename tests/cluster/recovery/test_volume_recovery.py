@@ -250,13 +250,15 @@ def test_orphan_is_in_the_snapshots_of_the_root_volume_before_version_3(start_cl
     check_known_issue(not kinds, "the snapshot lacks the orphan's inode")
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=True, reason="undone-move-keeps-volume")
 def test_directory_whose_move_is_undone_is_in_new_snapshots(start_cluster):
     cluster = start_cluster(node_count=27, mount_count=0, arguments=["--partitions", 2])
     for path, partition_id in [
             ("/incoming", 1), ("/incoming/shot", 0), ("/show", 0), ("/show/shots", 1)]:
         create_directory_in_partition(cluster, path, partition_id)
-    cluster.run_command("put", "-", "/incoming/shot/frame", input="data")
+    cluster.run_command("mkdir", "/incoming/shot/layers")
+    paths = ["/incoming/shot/frame", "/incoming/shot/layers/depth"]
+    for path in paths:
+        cluster.run_command("put", "-", path, input="data")
 
     def move_and_convert():
         cluster.run_command("mv", "/incoming/shot", "/show/shots/shot")
@@ -266,6 +268,6 @@ def test_directory_whose_move_is_undone_is_in_new_snapshots(start_cluster):
     cluster.run_command("backfill", "wait")
     cluster.run_command("volume", "create", "--existing", "/show")
     cluster.run_command("snapshot", "create", "/", "monday")
-    result = cluster.run_command("get", "/.snapshots/monday/incoming/shot/frame", "-", check=False)
-    assert result.stdout == "data" or "not_found" in result.stderr
-    check_known_issue(result.stdout == "data", "the snapshot lacks the directory's inode")
+    for path in paths:
+        assert read_file(cluster, "/.snapshots/monday" + path) == b"data"
+    check_snapshots_and_mirrors(cluster)
