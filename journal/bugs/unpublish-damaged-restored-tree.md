@@ -15,3 +15,6 @@ A call of `RollbackDetector` before each directory was rejected by reading: a pa
 **Cost.** The command also stops after a restore that is cancelled, and at once after the recovery of any partition. Repeat it then. A tree that is already damaged needs the restore again.
 
 **Test.** `test_unpublish_leaves_the_restored_tree_intact` failed in 3 of 3 runs without the fix. A first version with 450 directories and slow disks passed without it, and was replaced.
+
+**The first rename** to `.unpublishing-N` lacked that epoch. A restore during the resolution of the path let it rename the restored tree, and the next request then gave `aborted`.
+It now carries the epoch too, at no cost. `RemovalThatARestoreAbortsLeavesTheNameOfItsTree` fails without that.

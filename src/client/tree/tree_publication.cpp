@@ -3,14 +3,57 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
 
+#include "client/entry_requests.h"
 #include "client/path_resolution.h"
 #include "client/tree/rollback_detector.h"
 #include "client/tree/tree_removal.h"
+#include "io/runtime/concurrent_loop.h"
 
 namespace quorumfs {
 namespace {
 
 constexpr size_t kMaxListedPathCount = 20;
+
+// A file with several links.
+struct LinkedFile {
+  std::string path;
+  uint32_t link_count = 0;
+  uint32_t visited_link_count = 0;
+
+  bool has_outside_link() const { return visited_link_count < link_count; }
+};
+using LinkedFiles = std::map<InodeId, LinkedFile>;
+
+// Returns whether this is the file's first visited link.
+bool add_link(LinkedFiles& files, const std::string& path, const FileAttributes& file) {
+  LinkedFile& linked = files.try_emplace(file.handle.inode_id, path, file.link_count).first->second;
+  return ++linked.visited_link_count == 1;
+}
+
+// The other links of a published file are read-only already.
+bool may_have_writable_link(const FileAttributes& file) {
+  return file.link_count > 1 && !file.is_immutable;
+}
+
+Result<void> check_no_outside_links(const LinkedFiles& files, std::string_view remedy) {
+  std::vector<std::string> paths;
+  size_t shared_count = 0;
+  for (const auto& [inode_id, file] : files) {
+    if (file.has_outside_link() && ++shared_count <= kMaxListedPathCount)
+      paths.push_back(absl::Utf8SafeCHexEscape(file.path));
+  }
+  if (shared_count == 0) return {};
+  return make_error(ErrorCode::kTooManyLinks,
+                    "{} files have a link outside the tree, which would become read-only; {}: {}{}",
+                    shared_count, remedy, absl::StrJoin(paths, ", "),
+                    shared_count > paths.size() ? ", ..." : "");
+}
+
+Task<Result<FileAttributes>> get_listed_attributes(Client& client, const VisitedEntry& visited) {
+  if (visited.entry.attributes) co_return *visited.entry.attributes;
+  co_return add_path_to_error(visited.path,
+                              co_await client.get_attributes({visited.entry.inode_id, 0}));
+}
 
 // Walks a tree without changing it.
 class TreeCheck {
@@ -34,42 +77,16 @@ class TreeCheck {
     co_return co_await ignore_error_if_removed(client_, visited, result);
   }
 
-  Result<void> check_no_shared_links() const {
-    std::vector<std::string> paths;
-    size_t shared_count = 0;
-    for (const auto& [inode_id, file] : linked_files_) {
-      if (file.unvisited_link_count > 0 && ++shared_count <= kMaxListedPathCount)
-        paths.push_back(absl::Utf8SafeCHexEscape(file.path));
-    }
-    if (shared_count == 0) return {};
-    return make_error(ErrorCode::kTooManyLinks,
-                      "{} files have a link outside the tree, which would become read-only; copy "
-                      "them, or use --allow-shared-links: {}{}",
-                      shared_count, absl::StrJoin(paths, ", "),
-                      shared_count > paths.size() ? ", ..." : "");
-  }
-
+  const LinkedFiles& get_linked_files() const { return linked_files_; }
   const PublicationReport& get_report() const { return report_; }
 
  private:
-  struct LinkedFile {
-    std::string path;
-    int64_t unvisited_link_count = 0;
-  };
-
   Task<Result<void>> check_file(const VisitedEntry& visited) {
-    Result<FileAttributes> file = visited.entry.attributes.value_or(FileAttributes());
-    if (!visited.entry.attributes)
-      file = co_await client_.get_attributes({visited.entry.inode_id, 0});
+    const Result<FileAttributes> file = co_await get_listed_attributes(client_, visited);
     if (has_error(file, ErrorCode::kFileGone)) co_return {};
-    QFS_CO_RETURN_IF_ERROR(add_path_to_error(visited.path, file));
-    // The other links of a published file are read-only already.
-    if (file->link_count > 1 && !file->is_immutable) {
-      const auto [linked, is_new] =
-          linked_files_.try_emplace(file->handle.inode_id, visited.path, file->link_count);
-      --linked->second.unvisited_link_count;
-      if (!is_new) co_return {};
-    }
+    QFS_CO_RETURN_IF_ERROR(file);
+    if (may_have_writable_link(*file) && !add_link(linked_files_, visited.path, *file))
+      co_return {};
     ++report_.file_count;
     report_.byte_count += file->size;
     co_return {};
@@ -78,29 +95,84 @@ class TreeCheck {
   Client& client_;
   TreeWalk& walk_;
   PublicationReport report_;
-  std::map<InodeId, LinkedFile> linked_files_;
+  LinkedFiles linked_files_;
 };
 
-// A directory is published before it is listed, so that its listing is final.
-Task<Result<void>> publish_entry(Client& client, TreeWalk& walk, VisitedEntry visited) {
-  const AttributeChanges changes{.sets_immutable = true};
-  QFS_CO_RETURN_IF_ERROR(add_path_to_error(
-      visited.path, co_await client.set_attributes({visited.entry.inode_id, 0}, changes)));
-  if (!S_ISDIR(visited.entry.file_type)) co_return {};
-  visited.is_published = true;
-  co_return co_await visit_unmoved_entries(client, walk, visited, [&](const VisitedEntry& child) {
-    return publish_entry(client, walk, child);
-  });
-}
+class TreePublication {
+ public:
+  TreePublication(Client& client, TreeWalk& walk, bool allows_shared_links)
+      : client_(client), walk_(walk), allows_shared_links_(allows_shared_links) {}
+
+  // A rename can hide a link from TreeCheck, or show it twice. So the files with several links are
+  // counted again, and published last, when no entry can move.
+  Task<Result<void>> publish_all(const VisitedEntry& top) {
+    QFS_CO_RETURN_IF_ERROR(walk_.get_result(co_await publish_entry(top)));
+    auto next_file = linked_files_.begin();
+    const auto publish_next_file = [&](size_t) {
+      auto& [inode_id, file] = *next_file++;
+      return publish_linked_file(inode_id, file);
+    };
+    QFS_CO_RETURN_IF_ERROR(co_await run_until_error(
+        linked_files_.size(), walk_.get_file_concurrency(), publish_next_file));
+    co_return check_no_outside_links(linked_files_,
+                                     "the rest of the tree is published, so replace those links by "
+                                     "copies or use --allow-shared-links, and repeat the command");
+  }
+
+ private:
+  Task<Result<void>> publish_inode(InodeId inode_id, const std::string& path) {
+    const AttributeChanges changes{.sets_immutable = true};
+    QFS_CO_RETURN_IF_ERROR(
+        add_path_to_error(path, co_await client_.set_attributes({inode_id, 0}, changes)));
+    co_return {};
+  }
+
+  // A directory is published before it is listed, so that its listing is final.
+  Task<Result<void>> publish_entry(VisitedEntry visited) {
+    const bool is_directory = S_ISDIR(visited.entry.file_type);
+    if (!is_directory && !allows_shared_links_) {
+      QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
+                              co_await get_listed_attributes(client_, visited));
+      if (may_have_writable_link(file) || linked_files_.contains(file.handle.inode_id)) {
+        add_link(linked_files_, visited.path, file);
+        co_return {};
+      }
+    }
+    QFS_CO_RETURN_IF_ERROR(co_await publish_inode(visited.entry.inode_id, visited.path));
+    if (!is_directory) co_return {};
+    visited.is_published = true;
+    const DirectoryReader reader(visited.entry.inode_id, !allows_shared_links_);
+    co_return co_await visit_unmoved_entries(
+        client_, walk_, visited, [&](const VisitedEntry& child) { return publish_entry(child); },
+        make_page_reader(client_, visited.path, reader));
+  }
+
+  Task<Result<void>> publish_linked_file(InodeId inode_id, LinkedFile& file) {
+    QFS_CO_ASSIGN_OR_RETURN(
+        const FileAttributes current,
+        add_path_to_error(file.path, co_await client_.get_attributes({inode_id, 0})));
+    file.link_count = may_have_writable_link(current) ? current.link_count : 0;
+    if (file.has_outside_link()) co_return {};
+    co_return co_await publish_inode(inode_id, file.path);
+  }
+
+  Client& client_;
+  TreeWalk& walk_;
+  const bool allows_shared_links_;
+  LinkedFiles linked_files_;
+};
 
 // Returns the directory's new name.
 Task<Result<std::string>> rename_for_removal(Client& client, const EntryLocation& entry,
-                                             InodeId inode_id) {
+                                             InodeId inode_id, Epoch start_epoch) {
   std::string name = fmt::format(".unpublishing-{}", inode_id);
   if (entry.name == name) co_return name;
   const InodeId parent_id = entry.directory_id;
-  QFS_CO_RETURN_IF_ERROR(
-      co_await client.rename_entry(parent_id, entry.name, parent_id, name, RenameMode::kNoReplace));
+  proto::MutationRequest request =
+      make_rename_request(parent_id, entry.name, parent_id, name, RenameMode::kNoReplace);
+  // After a restore, the removal is refused, so the restored tree must keep its name.
+  request.mutable_session()->set_epoch(start_epoch);
+  QFS_CO_RETURN_IF_ERROR(co_await client.apply_mutation(std::move(request)));
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes renamed,
                           co_await client.look_up_entry(parent_id, name));
   if (renamed.handle.inode_id == inode_id) co_return name;
@@ -124,9 +196,12 @@ Task<Result<PublicationReport>> publish_tree(Client& client, TreeWalk& walk, std
   visited.entry.is_volume_root = top.is_volume_root();
   TreeCheck check(client, walk);
   QFS_CO_RETURN_IF_ERROR(walk.get_result(co_await check.check_entry(visited)));
-  if (!options.allows_shared_links) QFS_CO_RETURN_IF_ERROR(check.check_no_shared_links());
-  if (!options.is_dry_run)
-    QFS_CO_RETURN_IF_ERROR(walk.get_result(co_await publish_entry(client, walk, visited)));
+  if (!options.allows_shared_links) {
+    QFS_CO_RETURN_IF_ERROR(
+        check_no_outside_links(check.get_linked_files(), "copy them, or use --allow-shared-links"));
+  }
+  TreePublication publication(client, walk, options.allows_shared_links);
+  if (!options.is_dry_run) QFS_CO_RETURN_IF_ERROR(co_await publication.publish_all(visited));
   QFS_CO_RETURN_IF_ERROR(co_await rollbacks.check_no_rollback());
   co_return check.get_report();
 }
@@ -150,7 +225,7 @@ Task<Result<void>> unpublish_tree(Client& client, TreeWalk& walk, std::string pa
   const InodeId inode_id = top.handle.inode_id;
   QFS_CO_ASSIGN_OR_RETURN(
       const std::string name,
-      add_path_to_error(path, co_await rename_for_removal(client, entry, inode_id)));
+      add_path_to_error(path, co_await rename_for_removal(client, entry, inode_id, start_epoch)));
   path.replace(path.rfind(entry.name), std::string::npos, name);
   const VisitedEntry visited{nullptr, entry.directory_id, {name, inode_id, S_IFDIR}, path};
   QFS_CO_RETURN_IF_ERROR(walk.get_result(
