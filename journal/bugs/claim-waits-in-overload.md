@@ -19,3 +19,11 @@ A higher weight would only move the limit, and take turns from commits.
 **Not changed.** `write-once -r on` waits a fixed 8 s for the claims of writers. By reading, such an overload can make it freeze a file whose writer then gets `EPERM`.
 
 **Tests.** `FirstClaimSurvivesALongWaitInTheRequestQueue` fails without the fix, and `SteadyBacklogDoesNotKeepAnUnclaimedFile` with the failed attempt.
+
+## A node that leads many partitions
+
+A client's updates for all partitions of one node are one flow, so the last waits for one round per partition. Each partition's deletion had a flow of its own, and waited for 8 rounds in all.
+With 144 partitions on 9 nodes and rounds of 0.9 s on one of them, a simulated reader lost 45 of its 144 files.
+
+The deletions of a node now share one flow too, and the reader lost none (`FirstClaimSurvivesBehindThoseOfOtherPartitions`).
+During a backlog, a deleted file thus keeps its space for 8 rounds per partition that the node leads: for 8 rounds times 8, with 256 partitions on 32 nodes.

@@ -35,9 +35,9 @@ std::set<uint64_t> list_lock_holder_ids(const proto::SilentHolders& holders) {
 }
 
 // Flows take turns, so the updates of claims that are queued at the start run before the return.
-Task<void> wait_for_queued_claims(Runtime& runtime, PartitionId partition_id) {
-  const AdmissionQueue::FlowKey flow{kUpdateClaims.id, ~uint64_t{partition_id},
-                                     kUpdateClaims.weight};
+// A client's updates for all partitions of this node are one flow, and so are their waits here.
+Task<void> wait_for_queued_claims(Runtime& runtime) {
+  const AdmissionQueue::FlowKey flow{kUpdateClaims.id, UINT64_MAX, kUpdateClaims.weight};
   bool has_turn = false;
   while (!has_turn) {
     has_turn = co_await runtime.get_request_queue().wait_for_turn(
@@ -210,7 +210,7 @@ Task<void> PartitionLeader::delete_unclaimed_files() {
     const TimePoint start_time = runtime_.get_time();
     co_await runtime_.sleep_for(kExpiryInterval);
     if (runtime_.get_request_queue().get_last_long_backlog_time() >= start_time)
-      co_await wait_for_queued_claims(runtime_, partition_id_);
+      co_await wait_for_queued_claims(runtime_);
   }
 }
 

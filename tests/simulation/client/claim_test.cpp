@@ -10,7 +10,10 @@ namespace {
 
 class ClientClaimTest : public ClientFixture {
  protected:
-  ClientClaimTest() { get_value(append_text(*second, "contents")); }
+  explicit ClientClaimTest(SimulatedCluster::Options options = get_default_options())
+      : ClientFixture(std::move(options)) {
+    get_value(append_text(*second, "contents"));
+  }
 
   void remove_file() { get_value(run(*second, second->remove_file(kRootInodeId, "file"))); }
 
@@ -80,6 +83,8 @@ TEST_F(ClientClaimTest, FirstClaimSurvivesAnOutageOfEveryMetadataNode) {
 
 class ClaimUnderBacklogTest : public ClientClaimTest, public testing::WithParamInterface<int> {
  protected:
+  using ClientClaimTest::ClientClaimTest;
+
   // Deletes `file` and `unclaimed_file`. Each flow stands for the updates of another client, and
   // one of its turns takes 2 ms.
   void delete_files_under_load(uint64_t flow_count) {
@@ -116,6 +121,43 @@ TEST_P(ClaimUnderBacklogTest, FirstClaimSurvivesALongWaitInTheRequestQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FlowCounts, ClaimUnderBacklogTest, testing::Values(4500, 6000, 10'000));
+
+class ClaimsInManyPartitionsTest : public ClaimUnderBacklogTest {
+ protected:
+  static constexpr int kPartitionCount = 16 * kMetadataNodeCount;
+
+  ClaimsInManyPartitionsTest()
+      : ClaimUnderBacklogTest({.node_count = kMetadataNodeCount + kStorageNodeCount,
+                               .metadata_node_count = kMetadataNodeCount,
+                               .partition_count = kPartitionCount}) {}
+};
+
+// The updates of one client share a flow, so the last of them waits for one round per partition.
+TEST_F(ClaimsInManyPartitionsTest, FirstClaimSurvivesBehindThoseOfOtherPartitions) {
+  claim.reset();
+  std::map<PartitionId, std::pair<InodeId, FileHandle>> files;
+  for (int index = 0; index < 2 * kPartitionCount; ++index) {
+    const InodeId directory_id =
+        get_value(run(*second, second->create_directory(kRootInodeId, std::to_string(index))))
+            .handle.inode_id;
+    const FileHandle handle =
+        get_value(run(*second, second->create_file(directory_id, "file", CreateMode::kExclusive)))
+            .handle;
+    files.try_emplace(get_inode_partition(handle.inode_id), directory_id, handle);
+  }
+  std::vector<FileClaim> claims;
+  for (const auto& [partition_id, entry] : files) {
+    claims.push_back(first->claim_file(entry.second));
+    get_value(run(*second, second->remove_file(entry.first, "file")));
+  }
+  delete_files_under_load(450);
+  simulator.run_for(30s);
+  loads.clear();
+  simulator.run_for(2 * kUnclaimedFileRetention);
+  EXPECT_EQ(std::ranges::count_if(files, [&](auto& entry) { return is_gone(entry.second.second); }),
+            0);
+  EXPECT_TRUE(is_gone(unclaimed_file));
+}
 
 TEST_F(ClaimUnderBacklogTest, SteadyBacklogDoesNotKeepAnUnclaimedFile) {
   delete_files_under_load(100);
