@@ -55,6 +55,7 @@ The options for a design, their measurements, and the choice.
 - [One path for mutations, and one service per partition](decisions/mutation-path.md)
 - [Nodes that are not what they claim](decisions/node-identity.md)
 - [How a node uses its cores](decisions/node-threads.md)
+- [0.8.0 runs only beside 0.7.0](decisions/oldest-peer-release.md)
 - [Keeping deleted files for their readers](decisions/open-file-claims.md)
 - [Three outages that the invariants require](decisions/outages-that-the-invariants-require.md)
 - [Overload, bulk deletes and the client's CPU](decisions/overload.md)
@@ -410,6 +411,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [After a power loss, a leased file could not be read or deleted](bugs/power-loss-blocks-file.md)
 - [A node whose connections failed counted as healthy](bugs/probe-by-datagram.md)
 - [`prune-backups` deleted files that a restore needs](bugs/pruning-deletes-needed-backups.md)
+- [`publish` made a file outside the tree read-only beside a rename](bugs/publish-missed-a-moved-link.md)
 - [`publish` skipped the link check below a renamed directory](bugs/publish-skipped-link-check.md)
 - [Published trees after a recovery, a conversion or an early entry](bugs/published-tree-after-changes.md)
 - [`put` made a private file readable by everyone](bugs/put-discarded-permissions.md)

@@ -29,8 +29,8 @@ The test then passed 4 of 4 runs on those cores.
 ## Leads
 
 - Without a fault, `link` sometimes takes 2 s while another mount reads the file. [One cause](../bugs/link-waits-for-its-own-lock.md) was found later, and needs a writer.
-- By reading, an overloaded node that leads well over 8 partitions can still delete a file before [its first claim](../bugs/claim-waits-in-overload.md). 128 partitions on 14 nodes did not show it.
-- By reading, a snapshot that is in progress while a repair reverses a volume's conversion can show later writes.
+- By reading, an overloaded node that leads well over 8 partitions can still delete a file before [its first claim](../bugs/claim-waits-in-overload.md). 128 partitions on 14 nodes did not show it. A simulation did, and 0.8.0 fixes it.
+- By reading, a snapshot that is in progress while a repair reverses a volume's conversion can show later writes. That was [fixed](../bugs/reversal-beside-unfinished-snapshot.md) before the release.
 
 ## Not run
 
@@ -48,7 +48,7 @@ These ran once each on the product code of 8271c6de, beside a linter.
 
 Further leads, of which only the first was observed:
 
-- An `unpublish` that starts together with a restore can rename the restored tree to `.unpublishing-N`, and then gives `aborted`.
+- An `unpublish` that starts together with a restore can rename the restored tree to `.unpublishing-N`, and then gives `aborted`. [Fixed](../bugs/unpublish-damaged-restored-tree.md) in 0.8.0.
 - A paused mount may record no stall, so `smbd` could still apply an abandoned change.
-- The check of `publish` can miss a link that is created or moved while it runs.
-- A `backfill wait` of 0.6.0 may take a newer node's partial answer for a complete one.
+- The check of `publish` can miss a link that is created or moved while it runs. [Fixed](../bugs/publish-missed-a-moved-link.md) in 0.8.0.
+- A `backfill wait` of 0.6.0 may take a newer node's partial answer for a complete one. 0.8.0 [refuses](../decisions/oldest-peer-release.md) that program.
