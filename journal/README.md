@@ -29,6 +29,7 @@ The options for a design, their measurements, and the choice.
 - [The fleet procedure measures mounts beside a floor](decisions/fleet-on-mounts.md)
 - [`fsck` by sequential scans](decisions/fsck-scans.md)
 - [Restarting on a full file system](decisions/full-file-system.md)
+- [Heartbeats through relays](decisions/heartbeat-relays.md)
 - [The history checker](decisions/history-checker.md)
 - [Isolating a hung disk](decisions/hung-disks.md)
 - [Write-once trees, published trees and temporary files](decisions/immutable-trees.md)

@@ -80,6 +80,9 @@ class MetadataSession {
   }
   // See GroupClient::monitor_leader().
   void monitor_leader(PartitionId partition_id) { group_client_.monitor_leader(partition_id); }
+  void record_leadership(PartitionId partition_id, const Leadership& leadership) {
+    group_client_.record_leadership(partition_id, leadership);
+  }
   [[nodiscard]] std::shared_ptr<void> subscribe_to_leader_changes(
       std::function<void(GroupId)> handler) {
     return group_client_.subscribe_to_leader_changes(std::move(handler));

@@ -1,1 +1,1 @@
-add_quorumfs_module(metadata quorumfs_replication quorumfs_cluster quorumfs_erasure)
+add_quorumfs_module(metadata quorumfs_relay quorumfs_replication quorumfs_cluster quorumfs_erasure)

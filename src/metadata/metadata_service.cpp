@@ -217,10 +217,9 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     table.update_watches(request, session, response);
     *response.mutable_status() = session.report_status();
     response.set_lock_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
-    if (request.verifies_leadership()) {
-      response.set_watch_timeout_ms(partition.get_context().options.watch_timeout / 1ms);
-      response.set_is_registering(table.get_recorder().is_registering(request.client_id()));
-    }
+    response.set_watch_timeout_ms(partition.get_context().options.watch_timeout / 1ms);
+    response.set_is_registering(table.get_recorder().is_registering(request.client_id()));
+    response.set_revocation_sequence(leader->get_sessions().get_revocations().get_sequence());
     response.set_is_relayed(header.is_relayed);
     co_return response;
   }

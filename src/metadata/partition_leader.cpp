@@ -95,6 +95,7 @@ Task<void> PartitionLeader::run_background_work(RpcClient& rpc_client) {
   tasks.spawn(record_silent_holders());
   tasks.spawn(sessions_.expire_sessions(
       std::bind_front(&FileWatchTable::reset_registration, &file_watch_table_),
+      context_.options.watch_timeout,
       kIdleSessionRetention + std::max(2 * lock_timeout, context_.options.directory_lease)));
   tasks.spawn(file_watch_table_.run_background_work());
   tasks.spawn(read_lease_grantor_.run_background_work());

@@ -4,6 +4,7 @@
 #include "cluster/credentials.h"
 #include "cluster/methods.h"
 #include "protocol/controller_methods.h"
+#include "protocol/heartbeat_methods.h"
 #include "protocol/maintenance_methods.h"
 #include "protocol/metadata_methods.h"
 #include "protocol/replication_methods.h"
@@ -25,6 +26,7 @@ bool is_allowed_with_volume_scope(uint16_t method_id) {
     case kCommit.id:
     case kCompareRoutes.id:
     case kCompareSnapshots.id:
+    case kConfirmSessions.id:
     case kGetAttributes.id:
     case kGetClusterMap.id:
     case kGetClusterUsage.id:

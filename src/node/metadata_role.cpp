@@ -23,6 +23,7 @@ MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_ser
                          ? controller_service_.create_controller(replica)
                          : metadata_service_.create_partition(replica, max_version);
             }),
+      confirmation_service_(host_, view, node_id),
       map_verification_(rpc_client.get_runtime()) {
   view.set_unverified(true);
   map_verification_.spawn(verify_stored_map(rpc_client, view, node_id));

@@ -6,6 +6,7 @@
 #include "controller/controller_service.h"
 #include "maintenance/maintenance_service.h"
 #include "metadata/metadata_service.h"
+#include "metadata/sessions/confirmation_service.h"
 #include "replication/group_host.h"
 
 namespace quorumfs {
@@ -31,6 +32,7 @@ class MetadataRole {
   MaintenanceService maintenance_service_;
   ProcedureResumer procedure_resumer_;
   GroupHost host_;
+  ConfirmationService confirmation_service_;
   TaskScope map_verification_;
 };
 

@@ -18,6 +18,7 @@
 #include "node/metadata_role.h"
 #include "node/metadata_space_monitor.h"
 #include "node/node_identity.h"
+#include "relay/heartbeat_relay.h"
 #include "rpc/rpc_server.h"
 #include "storage/rate_limiter.h"
 #include "storage/storage_service.h"
@@ -91,6 +92,7 @@ class Node {
   RpcClient rpc_client_;
   RpcServer rpc_server_;
   GroupClient group_client_;
+  HeartbeatRelay heartbeat_relay_{rpc_server_, group_client_, view_};
   MapCache map_cache_;
   ActivityTable activity_table_{environment_.runtime};
   DiskProber disk_prober_;

@@ -27,7 +27,8 @@ def test_history_of_added_partitions_has_no_violation(tmp_path):
 
 
 def test_history_under_faults_has_no_violation(tmp_path):
-    command = make_command(tmp_path, "kill_2", "client_pause", "mount_takeover", "wipe_2")
+    command = make_command(tmp_path, "kill_2", "fail_relays", "client_pause", "mount_takeover",
+                           "wipe_2")
     if can_create_namespace():
         command = ["unshare", "--net", *command, "one_way_partition", "--network-faults"]
     assert subprocess.run(command, cwd=Path(__file__).parent).returncode == 0

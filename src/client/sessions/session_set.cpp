@@ -12,6 +12,8 @@ constexpr Duration kMinRenewalInterval = 100ms;
 constexpr Duration kRetryDelay = 50ms;
 // Well below metadata.watch_timeout_ms, for which a new leader waits for registrations.
 constexpr Duration kLeaderCheckInterval = 50ms;
+// Above the interval of a mount's own heartbeats, and below two of kLeaderCheckInterval.
+constexpr Duration kWatchMonitoringInterval = 90ms;
 // A client stays recorded this long after its last watch, so that its next needs no log entry.
 constexpr Duration kWatcherRetention = 3s;
 // A client sends an update after one to two times this many acknowledgements.
@@ -19,10 +21,10 @@ constexpr size_t kMaxUnconfirmedChangeCount = 64;
 
 }  // namespace
 
-TimePoint SessionSet::Session::get_renewal_time() const {
-  if (lock_reference.expired()) return last_renewal_time + kSessionRenewalInterval;
-  return last_renewal_time + std::clamp(lock_timeout / kLockRenewalsPerTimeout, kMinRenewalInterval,
-                                        kSessionRenewalInterval);
+Duration SessionSet::Session::get_renewal_interval() const {
+  if (lock_reference.expired()) return kSessionRenewalInterval;
+  return std::clamp(lock_timeout / kLockRenewalsPerTimeout, kMinRenewalInterval,
+                    kSessionRenewalInterval);
 }
 
 SessionSet::SessionSet(RpcClient& rpc_client, const ClusterView& cluster_view,
@@ -31,6 +33,8 @@ SessionSet::SessionSet(RpcClient& rpc_client, const ClusterView& cluster_view,
       rpc_client_(rpc_client),
       cluster_view_(cluster_view),
       metadata_(metadata),
+      confirmer_(rpc_client, cluster_view, metadata,
+                 std::bind_front(&SessionSet::call_leader, this)),
       subscription_(rpc_client.subscribe_to_notifications(
           kNotifySession, std::bind_front(&SessionSet::handle_notification, this))),
       leader_subscription_(metadata.subscribe_to_leader_changes([this](GroupId group_id) {
@@ -182,7 +186,11 @@ std::optional<proto::UpdateSessionRequest> SessionSet::collect_update(PartitionI
   const bool has_watches =
       !is_stopping_ && watch_handler_ != nullptr && watch_handler_->has_watches(partition_id);
   if (has_watches) session.last_watch_time = now;
-  if (session.monitors_leader()) metadata_.monitor_leader(partition_id);
+  if (session.monitors_leader()) {
+    confirmer_.monitor_partition(partition_id, session.last_watch_time
+                                                   ? kWatchMonitoringInterval
+                                                   : session.get_renewal_interval());
+  }
   proto::UpdateSessionRequest request;
   bool is_due = std::exchange(session.needs_update, false);
   if (session.needs_renewals() &&
@@ -230,6 +238,7 @@ Task<void> SessionSet::deliver_update(PartitionId partition_id,
     session.connected_leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
     session.response_time = runtime_.get_time();
     session.lock_timeout = response->lock_timeout_ms() * 1ms;
+    confirmer_.record_update(partition_id, *response);
     if (watch_handler_ == nullptr) break;
     watch_handler_->handle_response(partition_id, request, *response);
     if (is_new) watch_handler_->handle_lost_watches(partition_id, request);
@@ -239,17 +248,23 @@ Task<void> SessionSet::deliver_update(PartitionId partition_id,
 
 Task<Result<proto::UpdateSessionResponse>> SessionSet::send_request(
     PartitionId partition_id, proto::UpdateSessionRequest request) {
+  auto response = co_await call_leader(partition_id, std::move(request));
+  if (!response || response->has_status()) co_return response;
+  co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
+}
+
+Task<Result<proto::UpdateSessionResponse>> SessionSet::call_leader(
+    PartitionId partition_id, proto::UpdateSessionRequest request) {
   request.set_client_id(metadata_.get_client_id());
   // Its latency must not count as that of a commit.
   const GroupCallOptions options{.is_long_running = true};
   Result<proto::UpdateSessionResponse> response = co_await metadata_.send_renewal(
       partition_id, kUpdateSession, request, runtime_.get_time() + kRequestTimeout, options);
   Session& session = sessions_[partition_id];
-  session.is_read_only = response && !response->has_status();
   if (!response) co_return response;
-  if (session.is_read_only) {
+  if (!response->has_status()) {
     if (watch_handler_ != nullptr) watch_handler_->handle_read_only_partition(partition_id);
-    co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
+    co_return response;
   }
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
     session.received_change_ids.erase(change_id);

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "client/metadata_session.h"
+#include "client/sessions/session_confirmer.h"
 #include "proto/client_session.pb.h"
 
 namespace quorumfs {
@@ -53,13 +54,14 @@ class SessionSet {
     return sessions_[partition_id].registration_id;
   }
 
-  // Returns whether the last request has found that the partition accepts no changes.
-  bool is_read_only(PartitionId partition_id) { return sessions_[partition_id].is_read_only; }
-
   // Sends `request` beside the session's own sequence of updates. Errors: those of a query, after
   // 2 s.
   Task<Result<proto::UpdateSessionResponse>> send_request(PartitionId partition_id,
                                                           proto::UpdateSessionRequest request);
+  // See SessionConfirmer::confirm_session().
+  Task<Result<SessionConfirmation>> confirm_session(PartitionId partition_id) {
+    return confirmer_.confirm_session(partition_id);
+  }
   // Ends all watches, and sends the last updates. Returns false if `deadline` passed first.
   Task<bool> shut_down(Deadline deadline);
 
@@ -89,7 +91,6 @@ class SessionSet {
     bool is_updating = false;
     bool is_relayed = false;
     bool is_polling = false;
-    bool is_read_only = false;
     WaitQueue has_work;
 
     auto get_state_fields() { return std::tie(update_count, claim_holder_id, last_watch_time); }
@@ -97,11 +98,15 @@ class SessionSet {
     // Returns whether the session must move to the next leader without a delay.
     bool monitors_leader() const { return last_watch_time || !lock_reference.expired(); }
     bool needs_renewals() const { return monitors_leader() || claim_holder_id != 0; }
-    TimePoint get_renewal_time() const;
+    Duration get_renewal_interval() const;
+    TimePoint get_renewal_time() const { return last_renewal_time + get_renewal_interval(); }
   };
 
   // Returns whether the connection to the session's leader may be newer than its last update.
   bool may_have_reconnected(const Session& session) const;
+  // Like send_request(), but a read-only partition gives a response without a status.
+  Task<Result<proto::UpdateSessionResponse>> call_leader(PartitionId partition_id,
+                                                         proto::UpdateSessionRequest request);
   void request_update(PartitionId partition_id);
   Task<void> send_acknowledgement(PartitionId partition_id, proto::UpdateSessionRequest request);
   void handle_notification(const proto::SessionStatus& status);
@@ -123,6 +128,7 @@ class SessionSet {
   std::map<PartitionId, Session> sessions_;
   bool is_stopping_ = false;
   WaitQueue update_finished_;
+  SessionConfirmer confirmer_;
   std::shared_ptr<void> subscription_;
   std::shared_ptr<void> leader_subscription_;
   TaskScope tasks_;

@@ -23,13 +23,6 @@ constexpr Duration kMaxAsynchronousReadDuration = 30s;
 // A restoration that takes longer continues without its slot.
 constexpr Duration kRestorationSlotTimeout = 200ms;
 
-Task<Result<proto::UpdateSessionResponse>> verify_session(Client& client,
-                                                          PartitionId partition_id) {
-  proto::UpdateSessionRequest request;
-  request.set_verifies_leadership(true);
-  return client.get_session_set().send_request(partition_id, std::move(request));
-}
-
 }  // namespace
 
 WatchLeaseKeeper::PartitionState::PartitionState(Runtime& runtime)
@@ -76,9 +69,10 @@ Duration WatchLeaseKeeper::get_watch_timeout(FileHandle handle) const {
 }
 
 Task<Result<uint64_t>> WatchLeaseKeeper::fetch_registration_id(PartitionId partition_id) {
-  QFS_CO_ASSIGN_OR_RETURN(const proto::UpdateSessionResponse response,
-                          co_await verify_session(context_.client, partition_id));
-  co_return response.status().registration_id();
+  QFS_CO_ASSIGN_OR_RETURN(const SessionConfirmation confirmation,
+                          co_await context_.client.get_session_set().confirm_session(partition_id));
+  if (!confirmation.is_read_only) co_return confirmation.registration_id;
+  co_return make_error(ErrorCode::kUnavailable, "partition {} is read-only", partition_id);
 }
 
 Task<void> WatchLeaseKeeper::run_checks() {
@@ -237,8 +231,8 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   PartitionState& partition = partitions_.at(partition_id);
   const TimePoint send_time = context_.get_time();
   const uint64_t send_interval = interval_count_;
-  const auto response = co_await verify_session(context_.client, partition_id);
-  if (!response && context_.client.get_session_set().is_read_only(partition_id)) {
+  const auto response = co_await context_.client.get_session_set().confirm_session(partition_id);
+  if (response && response->is_read_only) {
     // No file can change, and the first term that accepts changes starts with a new registration.
     partition.send_time = send_time;
     partition.confirmed_interval = partition.registering_interval = interval_count_;
@@ -246,6 +240,7 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
     partition.is_uniform = false;
     for (const auto& [handle, lease] : partition.leases)
       lease->registration_id = partition.registration_id = 0;
+    co_return;
   }
   if (!response && is_client_refusal(response.error())) {
     for (const auto& [handle, lease] : partition.leases) {
@@ -254,7 +249,7 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
     }
   }
   if (!response || send_time < partition.send_time) co_return;
-  const uint64_t registration_id = response->status().registration_id();
+  const uint64_t registration_id = response->registration_id;
   if (registration_id != partition.registration_id) {
     for (const auto& [handle, lease] : partition.leases) {
       if (lease->registration_id != partition.registration_id) continue;
@@ -265,9 +260,9 @@ Task<void> WatchLeaseKeeper::send_heartbeat(PartitionId partition_id) {
   }
   partition.send_time = send_time;
   partition.confirmed_interval = std::max(partition.confirmed_interval, send_interval);
-  if (response->is_registering()) partition.registering_interval = partition.confirmed_interval;
+  if (response->is_registering) partition.registering_interval = partition.confirmed_interval;
   partition.response_interval = interval_count_;
-  partition.watch_timeout = response->watch_timeout_ms() * 1ms;
+  partition.watch_timeout = response->watch_timeout;
   update_leases(partition);
   for (const fuse_ino_t node_id : context_.writable_mapping_node_ids) {
     const auto found = partition.leases.find(context_.nodes.get_node(node_id)->handle);

@@ -34,8 +34,8 @@ struct WatchLease {
   uint64_t confirmed_interval = 0;
 };
 
-// Sends heartbeats to the leaders of the watched files. Before a leader can have stopped waiting
-// for this mount, it makes the kernel send a request for each read of those files.
+// Has the leaders of the watched files confirm the mount's sessions. Before a leader can have
+// stopped waiting for this mount, it makes the kernel send a request for each read of those files.
 // See docs/design/file-watches.md.
 class WatchLeaseKeeper {
  public:

@@ -40,6 +40,7 @@ class ClientSession {
   void schedule_notification();
   void acknowledge_change(uint64_t change_id);
   bool is_change_acknowledged(uint64_t change_id) const { return !changes_.contains(change_id); }
+  bool has_unacknowledged_changes() const { return !changes_.empty(); }
   // Notified after each release and acknowledgement.
   WaitQueue& get_progress_queue() { return progressed_; }
 

@@ -47,6 +47,8 @@ ClientSession& ClientSessionTable::update_session(const proto::UpdateSessionRequ
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
     session.acknowledge_change(change_id);
   }
+  if (!session.has_unacknowledged_changes()) revocations_.remove_awaited_client(client_id);
+  entries_.at(client_id).revocation_time.reset();
   session.update_sequence = std::max(session.update_sequence, request.sequence());
   if (const uint64_t holder_id = request.claim_holder_id();
       holder_id != 0 && request.sequence() == session.update_sequence) {
@@ -64,7 +66,20 @@ void ClientSessionTable::reset_registration(uint64_t client_id) {
   ClientSession& session = *entries_.at(client_id).session;
   session.renewal_time = get_renewal_time(client_id);
   registry_.remove_session(client_id, partition_id_);
+  if (!session.watched_files.empty()) revocations_.add_revocation(client_id);
+  revocations_.remove_awaited_client(client_id);
   session.reset_registration();
+}
+
+bool ClientSessionTable::end_watch_leases(uint64_t client_id, TimePoint check_time,
+                                          Duration watch_timeout) {
+  Entry& entry = entries_.at(client_id);
+  if (entry.session->watched_files.empty()) return true;
+  if (!entry.revocation_time) {
+    revocations_.add_revocation(client_id);
+    entry.revocation_time = runtime_.get_time();
+  }
+  return check_time >= *entry.revocation_time + watch_timeout;
 }
 
 TimePoint ClientSessionTable::get_renewal_time(uint64_t client_id) const {
@@ -80,7 +95,7 @@ TimePoint ClientSessionTable::get_claim_renewal_time(uint64_t holder_id) const {
 }
 
 Task<void> ClientSessionTable::expire_sessions(std::function<void(uint64_t)> handle_timeout,
-                                               Duration retention) {
+                                               Duration watch_timeout, Duration retention) {
   while (true) {
     registry_.confirm_leadership(partition_id_, runtime_.get_time() + kRegistrationTimeout);
     // After a pause of this process, renewals may be waiting in its sockets.
@@ -88,7 +103,11 @@ Task<void> ClientSessionTable::expire_sessions(std::function<void(uint64_t)> han
     co_await runtime_.sleep_until(check_time);
     std::erase_if(entries_, [&](const auto& item) {
       const Duration silence = check_time - get_renewal_time(item.first);
-      if (silence <= kRegistrationTimeout) return false;
+      if (silence <= kRegistrationTimeout - kSessionRenewalInterval ||
+          !end_watch_leases(item.first, check_time, watch_timeout) ||
+          silence <= kRegistrationTimeout) {
+        return false;
+      }
       if (item.second.session->is_registered) handle_timeout(item.first);
       if (silence <= retention) return false;
       client_ids_by_claim_holder_id_.erase(item.second.claim_holder_id);

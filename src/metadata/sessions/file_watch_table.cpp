@@ -260,6 +260,9 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
     }
     sessions[index].second->schedule_notification();
   }
+  for (const auto& [client_id, session] : sessions) {
+    if (!session->is_change_acknowledged(change_id)) sessions_.await_acknowledgements(client_id);
+  }
   Duration timeout = timeout_;
   for (const auto& [client_id, session] : sessions) {
     const auto is_acknowledged = [&] { return session->is_change_acknowledged(change_id); };

@@ -57,6 +57,13 @@ struct GroupClient::State {
     }
   }
 
+  LeaderLocator& get_locator(GroupId group_id) {
+    return locators
+        .try_emplace(group_id, context.rpc_client, context.selector, group_id,
+                     [this, group_id] { notify_leader_change(group_id); })
+        .first->second;
+  }
+
   GroupCallContext context;
   std::vector<std::weak_ptr<std::function<void(GroupId)>>> subscriptions;
   std::map<GroupId, LeaderLocator> locators;
@@ -86,6 +93,14 @@ void GroupClient::monitor_leader(GroupId group_id) {
   if (found != state_->locators.end()) found->second.monitor_leader();
 }
 
+void GroupClient::search_leader(GroupId group_id) {
+  state_->get_locator(group_id).continue_search();
+}
+
+void GroupClient::record_leadership(GroupId group_id, const Leadership& leadership) {
+  state_->get_locator(group_id).record_leadership(leadership);
+}
+
 Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& attempt,
                                              Deadline deadline, GroupCallOptions options,
                                              Routing routing) {
@@ -94,12 +109,7 @@ Task<Result<void>> GroupClient::run_attempts(GroupId group_id, const Attempt& at
       !supported) {
     return return_delayed_refusal(state_->context.runtime, supported.error(), deadline);
   }
-  LeaderLocator& locator =
-      state_->locators
-          .try_emplace(group_id, rpc_client_, state_->context.selector, group_id,
-                       [this, group_id] { state_->notify_leader_change(group_id); })
-          .first->second;
-  const GroupCall call{state_->context, locator, attempt, deadline, options};
+  const GroupCall call{state_->context, state_->get_locator(group_id), attempt, deadline, options};
   return routing == Routing::kLeader || routing == Routing::kLeaderEvenIfSuspended
              ? run_leader_call(call)
              : run_replica_call(call);

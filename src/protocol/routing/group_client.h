@@ -103,6 +103,10 @@ class GroupClient {
   // While it is called repeatedly, get_presumed_leader() follows elections without any other call,
   // also if the former leader closes no connection. It has no effect before the group's first call.
   void monitor_leader(GroupId group_id);
+  // For a caller that sends its own requests. See LeaderLocator::continue_search() and
+  // LeaderLocator::record_leadership().
+  void search_leader(GroupId group_id);
+  void record_leadership(GroupId group_id, const Leadership& leadership);
 
  private:
   struct State;

@@ -13,6 +13,7 @@ import socket
 import subprocess
 import sys
 import time
+import urllib.request
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ from .network import get_client_group, get_node_group
 RACK = "rack.0"
 RACK_NODES = [0, 1]
 FIRST_PORT = 21000
+FIRST_METRICS_PORT = 22000
 ROOT = "history"
 _SETTINGS = {
     "allow_fault_injection": "true",
@@ -90,6 +92,8 @@ class Cluster:
         self._binary = build_directory / "quorumfs"
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._history_ids = itertools.count()
+        # The process id makes the address unique on this machine.
+        self._host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
         self._environment = os.environ | {
             "QUORUMFS_BINARY": str(self._binary),
             "QUORUMFS_CONFIG": str(directory / "site/admin.toml"),
@@ -100,10 +104,8 @@ class Cluster:
     def start_cluster(self, settings: list[str]) -> None:
         for name in ("history", "log", "clock"):
             (self.directory / name).mkdir(parents=True)
-        # The process id makes the address unique on this machine.
-        host = socket.inet_ntoa((127 << 24 | 1 << 23 | os.getpid()).to_bytes(4))
         (self.directory / "hosts").write_text("".join(
-            f"{host}:{FIRST_PORT + node} name=node.{node} "
+            f"{self._host}:{FIRST_PORT + node} name=node.{node} "
             f"{f'rack={RACK} ' if node in RACK_NODES else ''}"
             f"{self._format_directory_fields(node)}\n"
             for node in range(self.node_count)
@@ -115,6 +117,11 @@ class Cluster:
             "cluster", "init", self.directory / "hosts", self.directory / "site",
             *(f"--set={setting}" for setting in settings),
         )
+        for node in range(self.node_count):
+            path = self._get_config_path(node)
+            path.write_text(
+                f'metrics_address = "{self._get_metrics_address(node)}"\n{path.read_text()}'
+            )
         self.start_nodes(range(self.node_count))
         self.run_command("cluster", "bootstrap", "--partitions", 4)
         self.wait_until_healthy()
@@ -140,6 +147,19 @@ class Cluster:
         status = self.get_status()
         names = {group["leader"] for group in [status["controller"], *status["partitions"]]}
         return sorted(int(name.removeprefix("node.")) for name in names if name)
+
+    def list_busiest_relays(self) -> list[int]:
+        """Returns all nodes, ordered by their rounds as a heartbeat relay in half a second."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+        def count_rounds(node: int) -> float:
+            url = f"http://{self._get_metrics_address(node)}/metrics"
+            with opener.open(url, timeout=30) as page:
+                return float(re.findall(rb"(?m)^quorumfs_relay_rounds_total (.+)", page.read())[0])
+
+        counts = [count_rounds(node) for node in range(self.node_count)]
+        time.sleep(0.5)
+        return sorted(range(self.node_count), key=lambda node: counts[node] - count_rounds(node))
 
     def wait_until_healthy(self) -> None:
         """Waits until all nodes are up, and every group has a leader and 9 healthy voters."""
@@ -295,6 +315,9 @@ class Cluster:
 
     def _get_config_path(self, node: int) -> Path:
         return self.directory / f"site/nodes/node.{node}/node.toml"
+
+    def _get_metrics_address(self, node: int) -> str:
+        return f"{self._host}:{FIRST_METRICS_PORT + node}"
 
     def _make_mount_command(self, client: int) -> list[Any]:
         path = self.directory / f"mnt{client}"

@@ -60,6 +60,7 @@ class FaultInjector:
             "pause_4": lambda: self._pause_nodes(4),
             "pause_half": lambda: self._pause_nodes(len(self._nodes) // 2),
             "pause_leaders": lambda: self._depose_leaders("pause", self._suspend_nodes),
+            "fail_relays": self._fail_relays,
             "rolling_restart": self._restart_leaders_in_turn,
             "rolling_upgrade": self._upgrade_cluster,
             "slow_disk": lambda: self._slow_nodes("--disk-delay-ms"),
@@ -126,6 +127,19 @@ class FaultInjector:
             nodes = self._random.sample(leaders, min(len(leaders), MAX_DEFINITE_NODE_COUNT))
             with self._record_fault(kind, nodes), inject_fault(nodes):
                 time.sleep(self._random.uniform(0.2, 0.8))
+
+    def _fail_relays(self) -> None:
+        """The heartbeat relays that clients use fail. Paused ones then send old confirmations."""
+        faults: list[tuple[str, Callable[[list[int]], _FaultScope]]] = [
+            ("kill", self._stop_nodes), ("pause", self._suspend_nodes),
+        ]
+        if self._network:
+            faults.append(("partition", self._isolate_nodes))
+        for kind, inject_fault in faults:
+            nodes = self._cluster.list_busiest_relays()[:MAX_MASKED_NODE_COUNT]
+            recovery_seconds = NETWORK_RECOVERY_SECONDS if kind == "partition" else RECOVERY_SECONDS
+            with self._record_fault(kind, nodes, None, recovery_seconds), inject_fault(nodes):
+                time.sleep(self._random.uniform(0.5, 1.5))
 
     def _restart_leaders_in_turn(self) -> None:
         for node in self._cluster.get_leaders()[:3]:

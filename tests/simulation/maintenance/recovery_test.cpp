@@ -8,6 +8,7 @@
 #include "cluster/namespace_repair_state.h"
 #include "protocol/replication_methods.h"
 #include "simulation/maintenance/administration_fixture.h"
+#include "support/lease_holder.h"
 
 namespace quorumfs {
 namespace {
@@ -324,6 +325,32 @@ TEST_F(RecoveryTest, RestoreReturnsRemovedAndCompactedFiles) {
   files_ = backed_up_files;
   EXPECT_TRUE(are_files_intact());
   EXPECT_THAT(check_consistency().problems, testing::IsEmpty());
+}
+
+TEST_F(RecoveryTest, RestoreEndsTheLeaseOfAWatchThatItsBackupLacks) {
+  start_cluster(kShardCount);
+  create_file_in_partition("file", kRecovered);
+  const FileHandle file = files_.at("file").handle;
+  ASSERT_TRUE(is_ok(write_backup_file("backup")));
+  const std::unique_ptr<Client> reader = cluster_->connect_client("reader");
+  SimulatedHost& host = simulator_.get_host("reader");
+  FileWatcher watcher(*reader);
+  const auto holder = std::make_shared<LeaseHolder>(*reader, file);
+  get_value(simulator_.run_task(host, watcher.watch_file(file, holder)));
+  ASSERT_TRUE(simulator_.run_until([&] { return holder->has_lease(); }, 1s));
+  // The reader reaches the partition only through relays.
+  for (const int index : list_member_indexes(kRecovered))
+    simulator_.block_both_directions("reader", cluster_->get_host(index).get_name());
+  simulator_.run_for(1s);
+  ASSERT_TRUE(holder->has_lease());
+  ASSERT_TRUE(is_ok(run_as_administrator(start_restore("backup"))));
+  holder->record_acknowledged_version(
+      get_value(run_as_writer(writer_->set_attributes(file, {.size = 1}))).version);
+  EXPECT_FALSE(simulator_.run_until([&] { return holder->has_lease(); }, 1s));
+  simulator_.unblock_all_links();
+  EXPECT_TRUE(simulator_.run_until([&] { return holder->has_lease(); }, 15s));
+  holder->record_acknowledged_version(
+      get_value(run_as_writer(writer_->set_attributes(file, {.size = 2}))).version);
 }
 
 enum class RestoreStep { kSuspended, kSwitchAnnounced, kPartitionSwitched };

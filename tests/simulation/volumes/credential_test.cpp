@@ -8,6 +8,7 @@
 #include "protocol/snapshot_methods.h"
 #include "protocol/storage_methods.h"
 #include "simulation/volumes/volume_fixture.h"
+#include "support/lease_holder.h"
 #include "support/seeds.h"
 
 namespace quorumfs {
@@ -300,6 +301,22 @@ TEST_F(CredentialTest, MapOfAClientHasOnlyItsOwnCredential) {
             administrator.view.get_map()->credentials().modified_version());
   EXPECT_EQ(guest->get_credential().name(), "guest");
   EXPECT_THAT(map.SerializeAsString(), testing::Not(testing::HasSubstr("secret project")));
+}
+
+TEST_F(CredentialTest, RelayConfirmsTheWatchesOfALimitedCredentialUntilItsRevocation) {
+  connect_guest({.volume_paths = {"/show"}, .is_read_only = true});
+  FileWatcher watcher(*guest);
+  const auto holder = std::make_shared<LeaseHolder>(*guest, show_file);
+  get_value(run_as_guest(watcher.watch_file(show_file, holder)));
+  simulator.run_for(1s);
+  EXPECT_TRUE(holder->has_lease());
+  EXPECT_GT(cluster.sum_metric("relay_rounds_total"), 0);
+  get_value(revoke_name("guest"));
+  simulator.run_for(LeaseHolder::kLeaseDuration);
+  EXPECT_FALSE(holder->has_lease());
+  EXPECT_EQ(get_guest_error(
+                guest->get_session_set().confirm_session(get_inode_partition(show_file.inode_id))),
+            ErrorCode::kUnauthenticated);
 }
 
 TEST_F(CredentialTest, NewCredentialOfTheSameNameDoesNotRestoreARevokedKey) {

@@ -1,0 +1,1 @@
+add_quorumfs_module(relay quorumfs_protocol)
