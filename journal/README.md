@@ -455,6 +455,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes are refused just after a network outage](bugs/refusals-after-outage.md)
 - [Commands reported a credential's refusals as lost nodes](bugs/refusals-reported-as-losses.md)
 - [A pending repair fails creations beside a refused removal (open)](bugs/refused-removal-blocks-creation.md)
+- [A refused `O_RDWR` made programs erase a frozen file](bugs/refused-update-erased-frozen-file.md)
 - [Six regressions from the fixes of the commands and mirrors](bugs/regressions-of-the-command-fixes.md)
 - [Relayed heartbeats keep an unreachable node up](bugs/relayed-heartbeats-hide-a-lost-node.md)
 - [`--release=ID` released every backup](bugs/release-of-one-backup-released-all.md)

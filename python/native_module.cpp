@@ -63,7 +63,6 @@ void bind_file(py::module_& module) {
            })
       .def("read", read_bytes)
       .def("truncate", &File::truncate, ReleaseGil())
-      .def("register_writer", &File::register_writer, ReleaseGil())
       .def("get_status", &File::get_status, ReleaseGil());
   py::class_<FileCursor>(module, "FileCursor")
       .def(py::init<File, std::string>())
@@ -151,6 +150,7 @@ void bind_file_system(py::module_& module) {
             return FileSystem(config_path, overrides);
           }))
       .def("open_file", &FileSystem::open_file, ReleaseGil())
+      .def("open_file_for_update", &FileSystem::open_file_for_update, ReleaseGil())
       .def("create_file", &FileSystem::create_file, ReleaseGil())
       .def("remove_file", &FileSystem::remove_file, ReleaseGil())
       .def("rename", &FileSystem::rename, ReleaseGil())

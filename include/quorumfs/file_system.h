@@ -156,6 +156,9 @@ class FileSystem {
   // This method, get_status(), list_directory(), visit_directory() and read_symlink() accept paths
   // through `.snapshots`. A change of such a File throws not_permitted.
   File open_file(const std::string& path) const;
+  // The same, with File::register_writer(). A frozen file first gets a writable generation with the
+  // same contents, as it does from create_file() with IfExists::kOpen.
+  File open_file_for_update(const std::string& path) const;
   // A new file gets `permissions` as they are, and the effective user and group of the process.
   File create_file(const std::string& path, IfExists if_exists = IfExists::kFail,
                    uint32_t permissions = 0644) const;
@@ -239,6 +242,8 @@ class FileSystem {
                              std::optional<uint32_t> daily_count) const;
 
  private:
+  File open_existing_file(const std::string& path, bool is_update) const;
+
   std::shared_ptr<detail::Session> session_;
 };
 

@@ -67,10 +67,10 @@ class FileSystem:
         ):
             raise ValueError(f"invalid mode: {mode!r}")
         (access,) = letters & set("rwax")
-        if access == "r":
+        if access == "r" and "+" in letters:
+            handle = self._client.open_file_for_update(os.fsencode(path))
+        elif access == "r":
             handle = self._client.open_file(os.fsencode(path))
-            if "+" in letters:
-                handle.register_writer()
         else:
             handle = self._client.create_file(os.fsencode(path), _CREATE_MODES[access], permissions)
         file = File(handle, os.fsdecode(path), mode)

@@ -137,9 +137,17 @@ FileSystem::FileSystem(const std::string& config_path,
     : session_(Session::connect(detail::get_value_or_throw(load_config(config_path, overrides)))) {}
 
 File FileSystem::open_file(const std::string& path) const {
+  return open_existing_file(path, /*is_update=*/false);
+}
+
+File FileSystem::open_file_for_update(const std::string& path) const {
+  return open_existing_file(path, /*is_update=*/true);
+}
+
+File FileSystem::open_existing_file(const std::string& path, bool is_update) const {
   auto file = std::make_shared<detail::OpenFile>(session_);
-  const FileAttributes attributes =
-      session_->run_operation([&](Client& client) { return file->open_path(client, path); });
+  const FileAttributes attributes = session_->run_operation(
+      [&](Client& client) { return file->open_path(client, path, is_update); });
   const FileHandle handle = get_regular_file_handle(attributes, path);
   return {std::move(file), handle.inode_id, handle.generation};
 }

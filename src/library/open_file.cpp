@@ -1,5 +1,6 @@
 #include "library/open_file.h"
 
+#include "client/immutable/update_open.h"
 #include "protocol/writer_timing.h"
 
 namespace quorumfs::api::detail {
@@ -7,17 +8,32 @@ namespace quorumfs::api::detail {
 Task<Result<FileAttributes>> OpenFile::open_created_file(Client& client,
                                                          Task<Result<FileAttributes>> creation) {
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await creation);
+  if (attributes.is_frozen) co_return co_await start_update(client, std::move(attributes));
   claim_file(client, attributes);
   claim_as_writer(client);
   is_writer_ = is_write_once_;
   co_return attributes;
 }
 
-Task<Result<FileAttributes>> OpenFile::open_path(Client& client, std::string path) {
+Task<Result<FileAttributes>> OpenFile::open_path(Client& client, std::string path, bool is_update) {
   QFS_CO_ASSIGN_OR_RETURN(ReadableInode inode, co_await resolve_readable_path(client, path));
   snapshot_inode_ = inode.snapshot_inode;
-  if (!snapshot_inode_) claim_file(client, inode.attributes);
+  if (snapshot_inode_) co_return std::move(inode.attributes);
+  if (is_update) co_return co_await start_update(client, std::move(inode.attributes));
+  claim_file(client, inode.attributes);
   co_return std::move(inode.attributes);
+}
+
+Task<Result<FileAttributes>> OpenFile::start_update(Client& client, FileAttributes file) {
+  PendingWriter writer(client);
+  Result<FileAttributes> opened = co_await open_for_update(client, file, writer);
+  // The open counts as made before the deletion.
+  if (has_error(opened, ErrorCode::kFileGone)) opened = std::move(file);
+  QFS_CO_RETURN_IF_ERROR(opened);
+  claim_file(client, *opened);
+  claim_as_writer(client);
+  is_writer_ = writer.take_count();
+  co_return opened;
 }
 
 void OpenFile::claim_file(Client& client, const FileAttributes& attributes) {

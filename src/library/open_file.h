@@ -21,7 +21,7 @@ class OpenFile {
   // WriterRegistry::add_writer() if the file needs that.
   Task<Result<FileAttributes>> open_created_file(Client& client,
                                                  Task<Result<FileAttributes>> creation);
-  Task<Result<FileAttributes>> open_path(Client& client, std::string path);
+  Task<Result<FileAttributes>> open_path(Client& client, std::string path, bool is_update);
   // Present if the file is in a snapshot. Its handle must then not be passed to Client.
   const std::optional<SnapshotInode>& get_snapshot_inode() const { return snapshot_inode_; }
   // Like Session::run_operation(), for a change of the contents.
@@ -39,6 +39,8 @@ class OpenFile {
   void close_writer();
 
  private:
+  // Claims the result of open_for_update(), for writing.
+  Task<Result<FileAttributes>> start_update(Client& client, FileAttributes file);
   void claim_file(Client& client, const FileAttributes& attributes);
   void claim_as_writer(Client& client);
 

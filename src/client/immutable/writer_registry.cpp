@@ -89,6 +89,16 @@ Task<Result<FileAttributes>> WriterRegistry::recreate_frozen_file(FileHandle han
   co_return current;
 }
 
+Task<Result<FileAttributes>> WriterRegistry::unfreeze_file(InodeId inode_id) {
+  while (true) {
+    Result<FileAttributes> file =
+        co_await send_action({inode_id, 0}, proto::WRITER_ACTION_UNFREEZE);
+    // The contents are the same with either outcome.
+    if (has_error(file, ErrorCode::kOutcomeUnknown)) file.error().code = ErrorCode::kUnavailable;
+    if (!file || !file->is_frozen) co_return file;
+  }
+}
+
 Task<Result<FileAttributes>> WriterRegistry::freeze_idle_file(FileHandle handle) {
   return send_action(handle, proto::WRITER_ACTION_FREEZE);
 }

@@ -47,6 +47,10 @@ class WriterRegistry {
   // Recreates the file if its generation `handle` is frozen. Returns the resulting generation,
   // after add_writer(). Errors: kFileGone (`handle` has ended), kNotPermitted (it is published).
   Task<Result<FileAttributes>> recreate_frozen_file(FileHandle handle);
+  // Returns the inode's unfrozen generation. If there is none, it starts one with the same
+  // contents. Errors: kFileGone, kNotPermitted (it is published), kNotSupported, kNoSpace,
+  // kUnavailable.
+  Task<Result<FileAttributes>> unfreeze_file(InodeId inode_id);
   // Freezes a write-once file unless it is empty or has a writer.
   Task<Result<FileAttributes>> freeze_idle_file(FileHandle handle);
 

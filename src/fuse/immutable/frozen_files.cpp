@@ -57,16 +57,25 @@ Task<Result<bool>> FrozenFiles::prepare_open(pid_t thread_id, std::shared_ptr<Mo
     co_return make_error(ErrorCode::kPermissionDenied, "inode_id={} is frozen or published",
                          node->handle.inode_id);
   }
+  const InodeId inode_id = node->handle.inode_id;
+  const bool is_replaceable = node->kernel_attributes.get_latest().may_need_recreation();
   // Its SETATTR could wait for the inode's lock behind a truncation that waits for this file's
   // close.
-  if (node->kernel_attributes.get_latest().may_need_recreation() &&
-      co_await is_truncating_call(context_.caller_inspector, thread_id) == true) {
+  if (is_replaceable && co_await is_truncating_call(context_.caller_inspector, thread_id) == true)
     co_return reservations_.refuse_call(thread_id, *node);
+  // Ganesha opens by handle, and would reopen a descriptor with O_WRONLY for the next user who only
+  // reads, with O_RDWR.
+  if (context_.nfs_gateway.is_server_thread(thread_id))
+    co_return make_final_contents_error(inode_id);
+  FrozenFileUpdates& updates = context_.frozen_file_updates;
+  if (is_replaceable && co_await updates.request_repetition(thread_id, *node)) {
+    co_return make_error(ErrorCode::kFileGone, "the update of inode_id={} needs another node",
+                         inode_id);
   }
-  // Ganesha would reopen such a descriptor with O_RDWR for the next user who only reads.
-  if ((flags & O_ACCMODE) != O_RDWR && !context_.nfs_gateway.is_server_thread(thread_id))
-    co_return true;
-  co_return make_final_contents_error(node->handle.inode_id);
+  if ((flags & O_ACCMODE) != O_RDWR) co_return true;
+  const Result<bool> refusal = make_final_contents_error(inode_id);
+  if (is_replaceable) updates.record_failure(thread_id, inode_id, refusal.error());
+  co_return refusal;
 }
 
 // Pages from before the freeze can be outdated, and an earlier writer can still change them.

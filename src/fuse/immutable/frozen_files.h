@@ -35,7 +35,7 @@ class FrozenFiles {
   NodeReservations reservations_;
 };
 
-// The error of an open with O_RDWR, and without O_TRUNC, of a file with final contents.
+// The error of an open with O_RDWR, and without O_TRUNC, of contents that must stay final.
 Failure make_final_contents_error(InodeId inode_id);
 
 }  // namespace quorumfs

@@ -31,7 +31,10 @@ bool has_write_permission(MountContext& context, pid_t thread_id, const FileAttr
 // A reservation unhashes the readers' dentry. So a call that may be refused has to pass the checks
 // of the kernel and of OPEN on the readers' node first, and is then repeated.
 Task<bool> may_be_refused(MountContext& context, pid_t thread_id, const FileAttributes& file) {
-  if (!has_write_permission(context, thread_id, file)) co_return true;
+  if (!has_write_permission(context, thread_id, file) ||
+      !context.frozen_file_updates.check_truncation(thread_id, file.handle.inode_id)) {
+    co_return true;
+  }
   const std::shared_ptr<MountNode> node = context.nodes.find_node(file.handle);
   co_return node && node->open_count > 0 &&
       !co_await check_write_space(context.client, file.handle.inode_id);

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "fuse/immutable/pending_writer.h"
+#include "client/immutable/pending_writer.h"
 #include "fuse/mount_context.h"
 
 namespace quorumfs {

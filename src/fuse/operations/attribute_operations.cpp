@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include "client/metadata_session.h"
 #include "common/extended_attribute_names.h"
 #include "fuse/caller/path_calls.h"
 #include "fuse/mount_context.h"
@@ -76,6 +77,7 @@ Task<Result<FileAttributes>> fetch_attributes(KernelRequest& request, MountNode&
       !context.nfs_gateway.is_active()) {
     // A recreation keeps the file's names.
     const auto current = co_await context.client.get_attributes({node.handle.inode_id, 0});
+    if (is_transient_failure(current)) co_return current;
     if (current) attributes->link_count = current->link_count;
     FileAttributes latest = record_attributes(context, node, *attributes, request_time);
     latest.link_count = attributes->link_count;

@@ -85,8 +85,9 @@ Task<void> wait_for_freeze(MountContext& context, EntryKey entry) {
 }
 
 // Only a published directory gives a result without attributes.
-Task<Result<PublishedEntry>> fetch_entry(MountContext& context, fuse_ino_t parent,
+Task<Result<PublishedEntry>> fetch_entry(KernelRequest& request, fuse_ino_t parent,
                                          const std::string& name) {
+  MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> directory = context.nodes.get_node(parent);
   if (PublishedTreeCache* cache = find_published_tree_cache(context, *directory)) {
     Result<PublishedEntry> entry = co_await cache->look_up_entry(directory->handle.inode_id, name);
@@ -97,8 +98,9 @@ Task<Result<PublishedEntry>> fetch_entry(MountContext& context, fuse_ino_t paren
     co_return PublishedEntry{.attributes = std::move(*remaining)};
   }
   co_await wait_for_freeze(context, {parent, name});
-  QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes,
-                          co_await context.client.look_up_entry(directory->handle.inode_id, name));
+  QFS_CO_ASSIGN_OR_RETURN(
+      FileAttributes attributes,
+      co_await context.frozen_file_updates.look_up_entry(request.get_caller().pid, parent, name));
   co_return PublishedEntry{.attributes = std::move(attributes)};
 }
 
@@ -145,7 +147,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   if (name != kSnapshotDirectoryName && co_await precedes_exclusive_creation(request, parent)) {
     co_return send_entry(request, {});
   }
-  Result<PublishedEntry> fetched = co_await fetch_entry(context, parent, name);
+  Result<PublishedEntry> fetched = co_await fetch_entry(request, parent, name);
   if (has_error(fetched, ErrorCode::kNotFound)) {
     if (auto listed = find_listed_entry(context, request.get_caller().pid, parent, name)) {
       fetched = PublishedEntry{.attributes = std::move(listed->first)};

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include "client/immutable/update_open.h"
 #include "client/overload_retry.h"
 #include "client/transient_error.h"
 #include "client/volumes/write_space.h"
@@ -92,6 +93,7 @@ void attach_generation(MountContext& context, OpenFile& file, int flags, Pending
   // Ganesha closes a descriptor at any time, also while a workstation is still writing the file.
   if (file.is_registered_writer && context.nfs_gateway.is_server_thread(file.origin.thread_id))
     context.client.get_writer_registry().record_failed_write(node.handle);
+  context.frozen_file_updates.record_open(file.origin.thread_id, node.handle.inode_id);
   file.watch = std::move(watch);
   context.open_file_updater.update_pause_guard(node);
   const FileAttributes& attributes = node.kernel_attributes.get_latest();
@@ -171,6 +173,16 @@ Task<Result<void>> register_writer(MountContext& context, MountNode& node, Pendi
   co_return {};
 }
 
+// See FrozenFileUpdates::record_failure().
+Task<Result<void>> check_fallback_truncation(KernelRequest& request, InodeId inode_id) {
+  MountContext& context = request.get_context();
+  const pid_t thread_id = request.get_caller().pid;
+  const Result<void> result = context.frozen_file_updates.check_truncation(thread_id, inode_id);
+  if (result || co_await is_truncating_call(context.caller_inspector, thread_id) != true)
+    co_return {};
+  co_return result;
+}
+
 // The file's generation is known only after the truncation that follows.
 KernelRequest::Handler defer_open(KernelRequest& request, std::shared_ptr<MountNode> node,
                                   fuse_file_info file, bool has_space) {
@@ -197,6 +209,7 @@ KernelRequest::Handler handle_open(KernelRequest& request, fuse_ino_t node_id,
   if (node_id != node->node_id) {
     co_return make_error(ErrorCode::kFileGone, "the node id was meant for a rename");
   }
+  QFS_CO_RETURN_IF_ERROR(co_await check_fallback_truncation(request, node->handle.inode_id));
   QFS_CO_ASSIGN_OR_RETURN(const bool has_space,
                           co_await check_space_for_buffering(
                               request, node->kernel_attributes.get_latest(), file.flags));
@@ -264,14 +277,18 @@ struct CreatedFile {
 Task<Result<CreatedFile>> open_existing_file(KernelRequest& request, InodeId directory_id,
                                              const std::string& name, int flags,
                                              PendingWriter& writer) {
+  MountContext& context = request.get_context();
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes file,
-                          co_await request.get_context().client.look_up_entry(directory_id, name));
+                          co_await context.client.look_up_entry(directory_id, name));
   if (!file.is_regular_file() || !is_open_certainly_permitted(request.get_caller(), file, flags)) {
     co_return make_error(ErrorCode::kFileGone, "the entry appeared after its lookup");
   }
   QFS_CO_ASSIGN_OR_RETURN(const bool has_space,
                           co_await check_space_for_buffering(request, file, flags));
+  FrozenFileUpdates& updates = context.frozen_file_updates;
+  const pid_t thread_id = request.get_caller().pid;
   if (flags & O_TRUNC) {
+    QFS_CO_RETURN_IF_ERROR(updates.check_truncation(thread_id, file.handle.inode_id));
     Result<FileAttributes> emptied = co_await empty_generation(
         request, file, writer,
         [&](FileHandle handle) { return truncate_on_open(request, handle); });
@@ -283,16 +300,18 @@ Task<Result<CreatedFile>> open_existing_file(KernelRequest& request, InodeId dir
     QFS_CO_RETURN_IF_ERROR(emptied);
     co_return CreatedFile{*emptied, has_space};
   }
-  if (file.has_final_contents()) {
-    if ((flags & O_ACCMODE) == O_RDWR) co_return make_final_contents_error(file.handle.inode_id);
-    co_return make_error(ErrorCode::kFileGone, "a frozen file appeared after the lookup");
+  Result<FileAttributes> opened = file;
+  if (is_writable(flags)) opened = co_await open_for_update(context.client, file, writer);
+  if (opened && opened->has_final_contents()) {
+    if ((flags & O_ACCMODE) != O_RDWR)
+      co_return make_error(ErrorCode::kFileGone, "a frozen file appeared after the lookup");
+    opened = make_final_contents_error(file.handle.inode_id);
   }
-  if (is_writable(flags) && file.needs_writer_registration()) {
-    QFS_CO_ASSIGN_OR_RETURN(const bool is_registered, co_await writer.register_writer(file.handle));
-    if (!is_registered)
-      co_return make_error(ErrorCode::kNotFound, "the file froze after its lookup");
-  }
-  co_return CreatedFile{file, has_space};
+  if (!opened && file.may_need_recreation())
+    updates.record_failure(thread_id, file.handle.inode_id, opened.error());
+  if (has_error(opened, ErrorCode::kFileGone)) opened.error().code = ErrorCode::kNotFound;
+  QFS_CO_RETURN_IF_ERROR(opened);
+  co_return CreatedFile{*opened, has_space};
 }
 
 Task<Result<CreatedFile>> create_new_file(KernelRequest& request, InodeId directory_id,

@@ -124,6 +124,7 @@ Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
     if (call.node) call.node = context.nodes.find_node_by_id(call.node->node_id);
   }
   context.snapshot_nodes.link_decoded_entries();
+  context.frozen_file_updates.resume_timeouts();
   return {};
 }
 

@@ -26,9 +26,7 @@ bool is_allowed_on_published_inode(const Operation& operation,
   if (&operation == &kRemoveEntryOperation) {
     return !S_ISDIR(attributes.mode()) || attributes.is_removing();
   }
-  if (&operation == &kUpdateWritersOperation) {
-    return request.update_writers().action() != proto::WRITER_ACTION_RECREATE_FROZEN;
-  }
+  if (&operation == &kUpdateWritersOperation) return !ends_frozen_generation(request);
   if (&operation == &kConvertEntryOperation) {
     return request.convert_entry().volume_id() != attributes.inode_id();
   }
@@ -41,6 +39,11 @@ bool is_allowed_on_published_inode(const Operation& operation,
 bool changes_contents(const proto::MutationRequest& request) {
   return request.has_commit_write() || request.has_allocate_range() ||
          request.set_attributes().has_size();
+}
+
+bool ends_frozen_generation(const proto::MutationRequest& request) {
+  const proto::WriterAction action = request.update_writers().action();
+  return action == proto::WRITER_ACTION_RECREATE_FROZEN || action == proto::WRITER_ACTION_UNFREEZE;
 }
 
 Result<void> check_inode_mutable(const Operation& operation, const proto::MutationRequest& request,
@@ -58,7 +61,7 @@ Result<void> check_inode_mutable(const Operation& operation, const proto::Mutati
   }
   if (!attributes.is_frozen() || !changes_contents(request)) return {};
   return make_error(ErrorCode::kNotPermitted,
-                    "inode_id={} is a frozen write-once file; open it with O_TRUNC to replace it",
+                    "inode_id={} is a frozen write-once file; open it for writing to change it",
                     attributes.inode_id());
 }
 

@@ -11,6 +11,7 @@ inline bool publishes_inode(const proto::SetAttributes& change) {
 
 // Returns whether `request` changes the bytes or size of the generation that it names.
 bool changes_contents(const proto::MutationRequest& request);
+bool ends_frozen_generation(const proto::MutationRequest& request);
 
 // `operation` defines the change of `inode`. In a transaction, it is that of the step.
 // Errors: kNotPermitted. To publish `inode`: kBusy (a volume's root); kConflict (it is locked).

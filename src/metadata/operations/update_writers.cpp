@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "metadata/operations/cleanup_operations.h"
+#include "metadata/operations/immutability.h"
 #include "metadata/operations/request_validation.h"
 #include "metadata/transactions/transaction_steps.h"
 #include "protocol/metadata_methods.h"
@@ -59,10 +60,27 @@ void freeze_if_idle(const Mutation& mutation, InodeUpdate& file) {
     return;
   // A new ctime after close(2) has returned would look like a concurrent change to tar and git.
   file.change_attributes(attributes.ctime_ns()).set_is_frozen(true);
+  file.change_internal_state().clear_update_state();
+}
+
+// Each freeze of an updated file would cost its next update a copy of all extents, and would hide
+// that update from the descriptors that read the file.
+bool may_freeze_at_close(const proto::InodeRecord& file, bool has_last_change) {
+  return file.update_state() == proto::InodeRecord::UNFROZEN ||
+         (file.update_state() == proto::InodeRecord::NOT_UNFROZEN && has_last_change);
+}
+
+void unfreeze_file(const Mutation& mutation, InodeUpdate& file) {
+  if (!file.get_attributes().is_frozen() || !file.copy_generation(mutation.time_ns)) return;
+  file.raise_generation(file.get_attributes().ctime_ns());
+  file.change_internal_state().set_update_state(proto::InodeRecord::UNFROZEN);
 }
 
 MutationTargets list_writer_targets(const proto::MutationRequest& request) {
-  return {.changed_file = find_mutated_handle(request), .required_feature = &kWriteOnceFeature};
+  const bool unfreezes = request.update_writers().action() == proto::WRITER_ACTION_UNFREEZE;
+  return {.changed_file = find_mutated_handle(request),
+          .adds_records = unfreezes,
+          .required_feature = unfreezes ? &kFrozenFileUpdateFeature : &kWriteOnceFeature};
 }
 
 Result<void> validate_writer_update(const proto::MutationRequest& request) {
@@ -72,8 +90,7 @@ Result<void> validate_writer_update(const proto::MutationRequest& request) {
 }
 
 Result<void> authorize_writer_update(const Mutation& mutation, const InodeUpdate& file) {
-  if (mutation.request.update_writers().action() == proto::WRITER_ACTION_RECREATE_FROZEN &&
-      file.get_attributes().link_count() == 0 &&
+  if (ends_frozen_generation(mutation.request) && file.get_attributes().link_count() == 0 &&
       file.get_tables().has_feature(kCorrectionsFeature)) {
     return make_error(ErrorCode::kFileGone, "inode_id={} has no link", file.get_inode_id());
   }
@@ -102,7 +119,11 @@ Result<proto::MutationResponse> apply_writer_update(const Mutation& mutation, In
       unregister_writer(file, client_id);
       break;
     case proto::WRITER_ACTION_UNREGISTER_AND_FREEZE:
-      if (unregister_writer(file, client_id)) freeze_if_idle(mutation, file);
+      if (may_freeze_at_close(file.get_record(), unregister_writer(file, client_id)))
+        freeze_if_idle(mutation, file);
+      break;
+    case proto::WRITER_ACTION_UNFREEZE:
+      unfreeze_file(mutation, file);
       break;
     default:
       freeze_if_idle(mutation, file);
@@ -129,6 +150,8 @@ void register_writer(const Mutation& mutation, InodeUpdate& inode) {
 
 void record_last_change(const Mutation& mutation, InodeUpdate& file) {
   if (mutation.request.has_commit_write()) register_writer(mutation, file);
+  if (file.get_record().update_state() == proto::InodeRecord::UNFROZEN)
+    file.change_internal_state().set_update_state(proto::InodeRecord::UPDATED);
   for (Writer& writer : *file.change_internal_state().mutable_writers()) {
     // A file that was only preallocated is still to be written.
     writer.set_has_last_change(writer.client_id() == mutation.request.session().client_id() &&

@@ -14,7 +14,7 @@ inline bool is_directory(const proto::InodeRecord& inode) {
   return S_ISDIR(inode.attributes().mode());
 }
 
-// Returns the id that the inode has in its readers' handles and in the keys of its extents.
+// Returns the id that the inode has in the keys of its extents.
 inline InodeId get_original_inode_id(const proto::InodeRecord& inode) {
   return inode.original_inode_id() != 0 ? inode.original_inode_id() : inode.attributes().inode_id();
 }

@@ -9,6 +9,7 @@ namespace {
 
 // Part of the replicated logic.
 constexpr int kMaxDirectoryIdCount = 32;
+constexpr size_t kMaxCopiedExtentCount = 512;
 
 void add_to_entry_count(proto::InodeAttributes& directory, const proto::DirectoryEntry& entry,
                         int difference) {
@@ -91,7 +92,9 @@ void InodeUpdate::clear_range(Range range, int64_t time_ns) {
 void InodeUpdate::resize_file(uint64_t size, int64_t time_ns) {
   clear_range({size, UINT64_MAX}, time_ns);
   record_->mutable_attributes()->set_size(size);
-  if (size == 0) clear_file_hint();
+  if (size > 0) return;
+  clear_file_hint();
+  record_->clear_update_state();
 }
 
 void InodeUpdate::clear_set_id_bits(int64_t time_ns, bool is_non_member) {
@@ -167,14 +170,59 @@ void InodeUpdate::retain_generation(int64_t time_ns) {
   tables_.retained_files.add_file(retained, time_ns);
 }
 
+bool InodeUpdate::copy_generation(int64_t time_ns) {
+  proto::InodeRecord* copy = nullptr;
+  if (record_->partial_copy_id() != 0)
+    copy = InodeUpdate(tables_, record_->partial_copy_id()).record_;
+  if (copy != nullptr) {
+    // Each batch restarts the retention, which deletes an abandoned copy.
+    tables_.retained_files.erase_file(*copy);
+  } else {
+    copy = create_inode(tables_, get_attributes()).record_;
+    copy->mutable_attributes()->clear_size();
+    copy->mutable_attributes()->clear_allocated_bytes();
+    record_->set_partial_copy_id(copy->attributes().inode_id());
+  }
+  proto::InodeAttributes& copied = *copy->mutable_attributes();
+  std::vector<FileExtent> extents;
+  tables_.extent_map.scan_range(*record_, {copied.size(), UINT64_MAX},
+                                [&](const FileExtent& extent) {
+                                  extents.push_back(extent);
+                                  return extents.size() < kMaxCopiedExtentCount;
+                                });
+  for (const FileExtent& extent : extents) {
+    tables_.extent_map.add_extent(*copy, extent);
+    copied.set_size(extent.get_end());
+  }
+  const bool is_complete = extents.size() < kMaxCopiedExtentCount;
+  if (is_complete) {
+    proto::InodeAttributes attributes = get_attributes();
+    attributes.set_inode_id(copied.inode_id());
+    attributes.set_allocated_bytes(copied.allocated_bytes());
+    // Compaction may have moved the file's data between two batches.
+    attributes.set_version(std::max(attributes.version(), copied.version()) + 1);
+    attributes.set_rewrite_version(attributes.version());
+    copied = std::move(attributes);
+    copy->set_copied_inode_id(get_inode_id());
+  }
+  copied.clear_link_count();
+  tables_.retained_files.add_file(*copy, time_ns);
+  return is_complete;
+}
+
 void InodeUpdate::start_generation(int64_t time_ns) {
   resize_file(0, time_ns);
   if (get_attributes().is_frozen()) clear_set_id_bits(time_ns);
+  raise_generation(time_ns);
+}
+
+void InodeUpdate::raise_generation(int64_t time_ns) {
   proto::InodeAttributes& attributes = change_attributes(time_ns);
   attributes.set_generation(std::max(attributes.generation(), tables_.header.generation_floor()) +
                             1);
   attributes.clear_is_frozen();
   record_->clear_writers();
+  record_->clear_partial_copy_id();
 }
 
 void InodeUpdate::delete_inode() {

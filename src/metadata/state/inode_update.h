@@ -60,7 +60,12 @@ class InodeUpdate {
   void remove_directory_id(InodeId directory_id);
   // Moves the contents to a new inode that is retained for their readers, in constant time.
   void retain_generation(int64_t time_ns);
-  // Empties the file and raises its generation. The new one is not frozen and has no writers.
+  // Copies a batch of this frozen file's extents to an inode that is retained for its readers.
+  // Returns true once that has all of them. Call raise_generation() then.
+  bool copy_generation(int64_t time_ns);
+  // The new generation has the same contents, is not frozen and has no writers.
+  void raise_generation(int64_t time_ns);
+  // Empties the file and raises its generation.
   void start_generation(int64_t time_ns);
   // Deletes the inode with everything that belongs to it.
   void delete_inode();

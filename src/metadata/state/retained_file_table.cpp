@@ -6,7 +6,8 @@ namespace quorumfs {
 namespace {
 
 FileHandle get_reader_handle(const proto::InodeRecord& inode) {
-  return {get_original_inode_id(inode), inode.attributes().generation()};
+  return {inode.copied_inode_id() != 0 ? inode.copied_inode_id() : get_original_inode_id(inode),
+          inode.attributes().generation()};
 }
 
 // A time before 1970 sorts first.

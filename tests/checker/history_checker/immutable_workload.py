@@ -39,14 +39,18 @@ class ImmutableWorkload:
         self._client = client
         self._client_count = client_count
         self._stop_event = stop_event
+        self._can_update = False
         self._tree_names: collections.deque[str] = collections.deque(maxlen=_REMEMBERED_TREE_COUNT)
 
     def run_renderer(self, interval: float) -> None:
         for _ in self._iterate_rounds(interval):
             tokens = create_tokens(_CELL_COUNT)
+            self._can_update = self._can_update or self._probe_updates()
+            # The remaining tokens are appended through a second open.
+            initial_tokens = tokens[:-1] if self._can_update and random.random() < 0.3 else tokens
             self._recorder.record_call(
-                FRAME_KEY, "render", lambda: self._render_frame(tokens),
-                frame=self._client, tokens=tokens,
+                FRAME_KEY, "render", lambda: self._render_frame(tokens, len(initial_tokens)),
+                frame=self._client, tokens=tokens, initial_tokens=initial_tokens,
             )
             if isinstance(self._file_system, Mount):
                 mount = self._file_system
@@ -103,20 +107,30 @@ class ImmutableWorkload:
                 self._file_system.create_directories(self._tree_directory)
                 is_prepared = True
 
-    def _render_frame(self, tokens: list[int]) -> None:
+    def _probe_updates(self) -> bool:
+        """Returns whether a frozen file can be updated, which needs the finalized upgrade."""
+        path = f"{self._frame_directory}/probe{create_tokens(1)[0]}"
+        with contextlib.suppress(OSError):
+            with self._file_system.open_for_rendering(path) as file:
+                file.write(b"first")
+            if self._file_system.is_frozen(path):
+                with self._file_system.open_for_rendering(path, "ab") as file:
+                    return bool(file.write(b"second"))
+        return False
+
+    def _render_frame(self, tokens: list[int], initial_count: int) -> None:
         path = f"{self._frame_directory}/{self._client}"
         with self._file_system.open_for_rendering(path) as file:
-            for token in tokens:
+            for token in tokens[:initial_count]:
+                file.write(encode_cells(FRAME_KEY, [token], _CELL_BYTES))
+        for token in tokens[initial_count:]:
+            with self._file_system.open_for_rendering(path, "ab") as file:
                 file.write(encode_cells(FRAME_KEY, [token], _CELL_BYTES))
 
     def _view_frame(self, frame: int, interval: float) -> dict[str, object]:
-        is_writable = random.random() < 0.2
+        is_writable = self._can_update and random.random() < 0.2
         path = f"{self._frame_directory}/{frame}"
-        try:
-            file = self._file_system.open_file(path, "r+b" if is_writable else "rb")
-        except PermissionError:
-            # A mount refuses O_RDWR for a frozen file.
-            file, is_writable = self._file_system.open_file(path, "rb"), False
+        file = self._file_system.open_file(path, "r+b" if is_writable else "rb")
         with contextlib.closing(file):
             def read_cells() -> list[int]:
                 data = file.read(2 * _CELL_COUNT * _CELL_BYTES, 0)
@@ -186,7 +200,7 @@ def _find_view_problem(view: Operation, renders: list[Operation]) -> str | None:
             return None
         if index < last_index:
             return "a later render was acknowledged"
-        if is_frozen and cells != tokens:
+        if is_frozen and cells not in (tokens, render.arguments.get("initial_tokens")):
             return "a partial file has frozen"
     if 0 <= last_index == len(renders) - 1 and cells != renders[-1].arguments["tokens"]:
         return "the last render is incomplete"

@@ -181,11 +181,14 @@ class Library:
     def open_file(self, path: str, mode: OpenMode) -> File:
         return LibraryFile(self.client.open(f"/{path}", mode))
 
-    def open_for_rendering(self, path: str) -> Any:
-        return self.client.open(f"/{path}", "wb")
+    def open_for_rendering(self, path: str, mode: Literal["wb", "ab"] = "wb") -> Any:
+        return self.client.open(f"/{path}", mode)
 
     def set_write_once(self, path: str) -> None:
         self.client.set_write_once(f"/{path}")
+
+    def is_frozen(self, path: str) -> bool:
+        return bool(self.client.is_frozen(f"/{path}"))
 
     def publish_tree(self, path: str) -> None:
         self.client.publish(f"/{path}")
@@ -228,8 +231,8 @@ class Mount:
         descriptor = os.open(path, self._OPEN_FLAGS[mode], 0o644, dir_fd=self._root)
         return self._file_class(descriptor, self._root, path)
 
-    def open_for_rendering(self, path: str) -> BinaryIO:
-        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+    def open_for_rendering(self, path: str, mode: Literal["wb", "ab"] = "wb") -> BinaryIO:
+        flags = os.O_WRONLY | (os.O_CREAT | os.O_TRUNC if mode == "wb" else os.O_APPEND)
         return open(os.open(path, flags, 0o644, dir_fd=self._root), "wb", buffering=0)
 
     def open_unnamed_file(self, directory: str) -> BinaryIO:
@@ -238,6 +241,9 @@ class Mount:
 
     def set_write_once(self, path: str) -> None:
         os.setxattr(f"/proc/self/fd/{self._root}/{path}", "quorumfs.write_once", b"1")
+
+    def is_frozen(self, path: str) -> bool:
+        return os.getxattr(f"/proc/self/fd/{self._root}/{path}", "quorumfs.frozen") == b"1"
 
     def get_size(self, path: str) -> int:
         return os.stat(path, dir_fd=self._root).st_size

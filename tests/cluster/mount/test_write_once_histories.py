@@ -51,13 +51,17 @@ def apply_step(step, job, names, files, handles):
     if step in ("open", "truncate"):
         if step == "truncate" and is_live:
             files[inode] = File(generation=files[inode].generation + files[inode].is_frozen)
+        elif is_live and files[inode].is_frozen:
+            files[inode] = File(files[inode].contents, generation=files[inode].generation + 1)
         handles[job] = (inode, files[inode].generation)
     elif step == "write":
         if not is_live or generation != files[inode].generation:
             return "ESTALE"
-        if files[inode].is_frozen:
-            return "EPERM"
         files[inode] = files[inode]._replace(contents=files[inode].contents + b"%d;" % job)
+    elif step in ("see_data", "see_empty"):
+        is_current = is_live and generation == files[inode].generation
+        if is_current and bool(files[inode].contents) != (step == "see_data"):
+            return "wrong size"
     elif step == "link":
         if not is_live:
             return "ENOENT"
@@ -130,7 +134,7 @@ def run_job(job, kind, directory, access_mode, delay_seconds, descriptors):
     descriptor = record_call(*{
         "render": (("create", "truncate"), os.open, path,
                    access_mode | os.O_CREAT | os.O_TRUNC | WRITE_FLAGS),
-        "append": (("resolve", "open"), os.open, path, os.O_WRONLY | WRITE_FLAGS),
+        "append": (("resolve", "open"), os.open, path, access_mode | WRITE_FLAGS),
         "truncate": (("resolve", "truncate"), os.truncate, path, 0),
         "link": (("resolve", "link"), os.link, path, directory / "linked"),
         "rename": (("rename",), os.rename, path, directory / "moved"),
@@ -140,6 +144,12 @@ def run_job(job, kind, directory, access_mode, delay_seconds, descriptors):
     if descriptor is not None:
         # It stays open, so that the file does not freeze during the round.
         descriptors.append(descriptor)
+        if kind == "append":
+            status = record_call(("see_data",), os.fstat, descriptor)
+            if not status:
+                calls.pop()
+            elif status.st_size == 0:
+                calls[-1] = calls[-1]._replace(steps=("see_empty",))
         record_call(("write",), os.write, descriptor, b"%d;" % job)
     return calls
 
@@ -185,7 +195,8 @@ def check_round(roots, seed, jobs, readers, allowed_errors=()):
 
 def test_checker_rejects_a_second_truncation():
     render = [Call(("create", "truncate"), "ok", 0, 9)]
-    append = [Call(("resolve", "open"), "ok", 1, 2), Call(("write",), "ok", 3, 4)]
+    append = [Call(("resolve", "open"), "ok", 1, 2), Call(("see_empty",), "ok", 2, 3),
+              Call(("write",), "ok", 3, 4)]
     assert has_serial_order([render, append], {"frame": b"1;", "other": b"other;"})
     assert not has_serial_order([render, append], {"frame": b"", "other": b"other;"})
 

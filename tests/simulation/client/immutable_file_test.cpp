@@ -131,6 +131,52 @@ TEST_F(ImmutableFileTest, TruncatingOpenWaitsForTheRepeatedReleaseOfTheLastClose
   }
 }
 
+TEST_F(ImmutableFileTest, AbandonedCopyOfAnUpdateIsDeletedAndOldGenerationSurvivesCompaction) {
+  constexpr size_t kExtentCount = 1100;
+  const auto write_byte = [&](size_t index) -> Task<Result<void>> {
+    QFS_CO_RETURN_IF_ERROR(co_await first->write_file(file, 2 * index, Buffer::copy_from("x")));
+    co_return {};
+  };
+  get_value(run(*first, run_until_error(kExtentCount, 16, write_byte)));
+  get_value(run(*first, first->set_attributes(file, {.is_write_once = true})));
+  WriterRegistry& writers = first->get_writer_registry();
+  ASSERT_TRUE(get_value(run(*first, writers.freeze_idle_file(file))).is_frozen);
+  const std::string contents = read_text(*first);
+  const auto get_extent_count = [&] {
+    const proto::Empty request;
+    return get_value(run(*first, first->get_metadata_session().send_query(
+                                     get_inode_partition(file.inode_id), kGetPartitionStatistics,
+                                     request, first->get_operation_deadline())))
+        .extent_count();
+  };
+
+  proto::MutationRequest batch;
+  batch.mutable_update_writers()->set_inode_id(file.inode_id);
+  batch.mutable_update_writers()->set_action(proto::WRITER_ACTION_UNFREEZE);
+  const proto::MutationResponse response = get_value(run(
+      *first, first->get_metadata_session().send_mutation(batch, first->get_operation_deadline())));
+  EXPECT_TRUE(response.attributes().is_frozen());
+  EXPECT_GT(get_extent_count(), kExtentCount);
+  expect_consistency();
+  simulator.run_for(30s);
+  EXPECT_EQ(get_extent_count(), kExtentCount);
+
+  FileClaim claim = second->claim_file(file);
+  const FileAttributes updated = get_value(run(*first, writers.unfreeze_file(file.inode_id)));
+  EXPECT_EQ(get_value(run(*first, first->read_file(updated.handle, 0, 1 << 20))).get_view(),
+            contents);
+  get_value(run(*first, first->set_attributes(updated.handle, {.size = 0})));
+  simulator.run_for(30s);
+  GroupClient group_client(second->get_rpc_client(), second->get_cluster_view());
+  get_value(run(*second, run_reclamation(group_client, second->get_cluster_view())));
+  EXPECT_EQ(read_text(*second), contents);
+  EXPECT_TRUE(is_error(append_text(*second, "x"), ErrorCode::kFileGone));
+  expect_consistency();
+  claim.reset();
+  simulator.run_for(90s);
+  EXPECT_EQ(get_extent_count(), 0);
+}
+
 TEST_F(ImmutableFileTest, CachedExtentsAreFetchedAgainAfterCompaction) {
   const InodeId directory_id = create_directory("/tree");
   create_files(directory_id, 2);

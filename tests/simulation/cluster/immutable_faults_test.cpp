@@ -1,10 +1,12 @@
 // Several clients render one frame, and change a tree while it is published, under random faults.
 #include <gtest/gtest.h>
 
-#include "client/immutable/writer_registry.h"
+#include "client/immutable/update_open.h"
 #include "client/path_resolution.h"
+#include "client/transient_error.h"
 #include "client/tree/tree_publication.h"
 #include "client/tree/tree_removal.h"
+#include "io/runtime/concurrent_loop.h"
 #include "simulation/cluster/scenario.h"
 #include "support/result_assertions.h"
 #include "support/seeds.h"
@@ -75,6 +77,47 @@ class ImmutableFaultsTest : public testing::TestWithParam<uint64_t> {
     co_return co_await verify_final_file(client, frame.handle);
   }
 
+  // Half of the opens append a record. The file then freezes again, unless it has another writer.
+  Task<Result<void>> update_frame(Client& client) {
+    Runtime& runtime = client.get_runtime();
+    WriterRegistry& writers = client.get_writer_registry();
+    QFS_CO_ASSIGN_OR_RETURN(FileAttributes frame, co_await client.look_up_entry(top_id, "frame"));
+    {
+      PendingWriter writer(client);
+      QFS_CO_ASSIGN_OR_RETURN(frame, co_await open_for_update(client, frame, writer));
+      if (runtime.get_random_below(2) == 0) co_return {};
+      const std::string record = fmt::format("{};", runtime.get_random());
+      const Result<WriteResult> result =
+          co_await client.write_file(frame.handle, kAppendOffset, Buffer::copy_from(record));
+      EXPECT_TRUE(result || is_transient_failure(result)) << format_error(result.error());
+      if (result) records_by_offset[result->offset] = record;
+    }
+    co_await writers.wait_for_release(frame.handle);
+    QFS_CO_RETURN_IF_ERROR(co_await writers.freeze_idle_file(frame.handle));
+    co_await runtime.sleep_for(runtime.get_random_below(300) * 1ms);
+    co_return {};
+  }
+
+  // Reads a frozen generation for the first time after the updates of the next 200 ms.
+  Task<Result<void>> view_updated_frame(Client& client) {
+    const std::map<uint64_t, std::string> earlier_records = records_by_offset;
+    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes frame,
+                            co_await client.look_up_entry(top_id, "frame"));
+    if (!frame.is_frozen) co_return {};
+    const FileClaim claim = client.claim_file(frame.handle);
+    co_await client.get_runtime().sleep_for(200ms);
+    QFS_CO_ASSIGN_OR_RETURN(const Buffer data, co_await client.read_file(frame.handle, 0, 1 << 20));
+    EXPECT_EQ(data.size(), frame.size);
+    expect_records(data, earlier_records);
+    ++frozen_view_count;
+    co_return {};
+  }
+
+  static void expect_records(const Buffer& data, const std::map<uint64_t, std::string>& records) {
+    for (const auto& [offset, record] : records)
+      ASSERT_EQ(data.get_view().substr(std::min(offset, data.size()), record.size()), record);
+  }
+
   Task<Result<void>> verify_final_file(Client& client, FileHandle handle) {
     const Result<WriteResult> write = co_await client.write_file(handle, 0, Buffer::copy_from("x"));
     EXPECT_FALSE(write);
@@ -129,10 +172,28 @@ class ImmutableFaultsTest : public testing::TestWithParam<uint64_t> {
     co_return co_await client.set_attributes(handle, changes);
   }
 
+  void run_clients_with_faults() {
+    scenario.simulator.run_for(2s);
+    scenario.run_transient_faults(2);
+    is_stopping = true;
+    while (std::ranges::any_of(scopes, &TaskScope::get_task_count))
+      scenario.simulator.run_for(100ms);
+  }
+
+  void remove_files_and_verify_cluster() {
+    clients.clear();
+    TreeWalk walk(owner->get_runtime());
+    run_task(remove_tree(*owner, walk, {nullptr, kRootInodeId, {"immutable", top_id, S_IFDIR}},
+                         PublishedTrees::kRemove));
+    scenario.verify_final_state();
+  }
+
   Scenario scenario{GetParam()};
   std::unique_ptr<Client> owner = scenario.cluster.connect_client("owner");
   InodeId top_id = run_task(create_directories(*owner, "/immutable")).handle.inode_id;
   std::map<FileHandle, std::string> final_states;
+  // Of the acknowledged writes of update_frame().
+  std::map<uint64_t, std::string> records_by_offset;
   int frozen_view_count = 0;
   int unpublished_count = 0;
   bool is_stopping = false;
@@ -150,18 +211,36 @@ TEST_P(ImmutableFaultsTest, FrozenFilesAndPublishedInodesNeverChange) {
     start_client(step);
     start_client(step);
   }
-  scenario.simulator.run_for(2s);
-  scenario.run_transient_faults(2);
-  is_stopping = true;
-  while (std::ranges::any_of(scopes, &TaskScope::get_task_count)) scenario.simulator.run_for(100ms);
+  run_clients_with_faults();
   EXPECT_GT(frozen_view_count, 0);
   EXPECT_GT(unpublished_count, 0);
+  remove_files_and_verify_cluster();
+}
 
-  clients.clear();
-  TreeWalk walk(owner->get_runtime());
-  run_task(remove_tree(*owner, walk, {nullptr, kRootInodeId, {"immutable", top_id, S_IFDIR}},
-                       PublishedTrees::kRemove));
-  scenario.verify_final_state();
+TEST_P(ImmutableFaultsTest, UpdatesKeepAllRecordsAndFrozenGenerationsNeverChange) {
+  const FileHandle handle =
+      run_task(owner->create_file(top_id, "frame", CreateMode::kExclusive)).handle;
+  // The holes keep the extents from merging, so each copy needs two batches.
+  const auto write_record = [&](size_t index) -> Task<Result<void>> {
+    const uint64_t offset = index * 100;
+    const Buffer record = Buffer::copy_from(records_by_offset[offset] = std::to_string(index));
+    QFS_CO_RETURN_IF_ERROR(co_await owner->write_file(handle, offset, record));
+    co_return {};
+  };
+  run_task(run_until_error(600, 16, write_record));
+  run_task(owner->set_attributes(handle, {.is_write_once = true}));
+  ASSERT_TRUE(run_task(owner->get_writer_registry().freeze_idle_file(handle)).is_frozen);
+  for (const Step step :
+       {&ImmutableFaultsTest::update_frame, &ImmutableFaultsTest::view_updated_frame}) {
+    start_client(step);
+    start_client(step);
+  }
+  run_clients_with_faults();
+  EXPECT_GT(frozen_view_count, 0);
+  const FileHandle last_handle = run_task(owner->look_up_entry(top_id, "frame")).handle;
+  EXPECT_GT(last_handle.generation, handle.generation + 1);
+  expect_records(run_task(owner->read_file(last_handle, 0, 1 << 20)), records_by_offset);
+  remove_files_and_verify_cluster();
 }
 
 }  // namespace
