@@ -24,6 +24,7 @@ The options for a design, their measurements, and the choice.
 - [Datagrams for small shards](decisions/datagrams.md)
 - [Slow-node defences in a busy cluster](decisions/defences-under-load.md)
 - [The [experiment] section](decisions/experiment-section.md)
+- [Storing extents in runs](decisions/extent-runs.md)
 - [An SSD for young data](decisions/fast-disk.md)
 - [Speed of the file commands and the Python module](decisions/file-commands-and-libraries.md)
 - [The fleet procedure measures mounts beside a floor](decisions/fleet-on-mounts.md)

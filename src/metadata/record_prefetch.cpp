@@ -11,19 +11,23 @@ namespace {
 // Bounds the work for a request that validation will refuse.
 constexpr int kMaxPrefetchedInodeCount = 1024;
 
-// With an `extent_offset`, also loads the extents from that file offset on.
+// With an `extent_offset`, also loads the extents from that file offset on. With `is_write`, also
+// loads the run that an append extends.
 void prefetch_inode(const PrefetchReader& reader, InodeId inode_id,
-                    std::optional<uint64_t> extent_offset = std::nullopt) {
+                    std::optional<uint64_t> extent_offset = std::nullopt, bool is_write = false) {
   const auto value = reader.load_record(keys::FixedKey(keys::kInodeTag, inode_id));
   proto::InodeRecord inode;
-  if (!extent_offset || !value || !inode.ParseFromString(*value) ||
-      *extent_offset >= inode.attributes().size()) {
-    return;
-  }
+  if (!extent_offset || !value || !inode.ParseFromString(*value)) return;
   const InodeId owner_id = get_original_inode_id(inode);
-  reader.load_range_start(
-      keys::FixedKey(keys::kExtentTag, owner_id, inode.lowest_layer(), *extent_offset),
-      keys::FixedKey(keys::kExtentTag, owner_id, UINT32_MAX));
+  const uint64_t size = inode.attributes().size();
+  if (*extent_offset < size) {
+    reader.load_range_start(
+        keys::FixedKey(keys::kExtentTag, owner_id, inode.lowest_layer(), *extent_offset),
+        keys::FixedKey(keys::kExtentTag, owner_id, UINT32_MAX));
+  } else if (is_write && size > 0) {
+    const uint32_t last_layer = inode.regions().empty() ? 0 : inode.regions().rbegin()->layer();
+    reader.load_record(keys::FixedKey(keys::kExtentTag, owner_id, last_layer, size));
+  }
 }
 
 void prefetch_entry(const PrefetchReader& reader, EntryName name,
@@ -42,9 +46,10 @@ void RecordPrefetch::prefetch_request(const proto::MutationRequest& request,
   if (targets.unlinked_entries.size() > kMaxPrefetchedInodeCount) return;
   if (targets.changed_file) {
     const proto::CommitWrite& write = request.commit_write();
-    const bool may_overwrite = request.has_commit_write() && !write.is_append();
+    const uint64_t offset = write.is_append() ? UINT64_MAX : write.offset();
     prefetch_inode(reader, targets.changed_file->inode_id,
-                   may_overwrite ? std::optional(write.offset()) : std::nullopt);
+                   request.has_commit_write() ? std::optional(offset) : std::nullopt,
+                   /*is_write=*/true);
   }
   if (targets.linked_inode_id) prefetch_inode(reader, *targets.linked_inode_id);
   if (targets.created_entry) {

@@ -116,21 +116,31 @@ void BufferedGroupStore::put(std::string_view key, std::string value) {
   set_value(key, std::move(value));
 }
 
+void BufferedGroupStore::insert(std::string_view key, std::string value) {
+  set_value(key, std::move(value), /*is_absent=*/true);
+}
+
 void BufferedGroupStore::erase(std::string_view key) { set_value(key, std::nullopt); }
 
-void BufferedGroupStore::set_value(std::string_view key, std::optional<std::string> value) {
+void BufferedGroupStore::set_value(std::string_view key, std::optional<std::string> value,
+                                   bool is_absent) {
   const SearchKey search_key = make_search_key(key);
   uint64_t byte_count = get_buffered_bytes();
   auto slot = changes_.lower_bound(search_key);
   if (slot == changes_.end() || SlotOrder()(search_key, *slot)) {
     slot = changes_.insert(
-        slot, {search_key.head, std::make_unique<Change>(std::string(search_key.key))});
+        slot, {search_key.head,
+               std::make_unique<Change>(std::string(search_key.key), std::nullopt, is_absent)});
     byte_count += kChangeOverheadBytes + search_key.key.size();
   }
   Change& change = *slot->change;
   if (change.value) byte_count -= change.value->size();
   if (value) byte_count += value->size();
   change.value = std::move(value);
+  if (change.is_insertion && !change.value) {
+    byte_count -= kChangeOverheadBytes + search_key.key.size();
+    changes_.erase(slot);
+  }
   buffered_bytes_.store(byte_count, std::memory_order_relaxed);
 }
 
@@ -161,7 +171,7 @@ std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
   std::vector<KeyValueUpdate> updates;
   updates.reserve(flushing_changes_.size() + 2);
   for (const Slot& slot : flushing_changes_) {
-    const auto& [key, value] = *slot.change;
+    const auto& [key, value, is_insertion] = *slot.change;
     updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
                             : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key});
   }

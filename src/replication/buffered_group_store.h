@@ -29,6 +29,7 @@ class BufferedGroupStore final : public GroupStore {
     return (is_isolated_ ? isolated_failure_ : storage_.get_failure()).has_value();
   }
   void put(std::string_view key, std::string value) override;
+  void insert(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
 
   // Returns the approximate memory of the changes since begin_flush(). Thread-safe.
@@ -52,6 +53,8 @@ class BufferedGroupStore final : public GroupStore {
     std::string key;
     // nullopt is an erasure.
     std::optional<std::string> value;
+    // The key was absent when this buffer started.
+    bool is_insertion = false;
   };
   // The first bytes of a key after the prefix, as big-endian integers padded with zeros. They
   // decide most comparisons without a cache miss.
@@ -80,7 +83,7 @@ class BufferedGroupStore final : public GroupStore {
 
   // The result is valid until the next call.
   SearchKey make_search_key(std::string_view key) const;
-  void set_value(std::string_view key, std::optional<std::string> value);
+  void set_value(std::string_view key, std::optional<std::string> value, bool is_absent = false);
   void record_result(Result<void> result) const;
 
   ReplicaStorage& storage_;

@@ -40,6 +40,9 @@ class GroupStore {
   virtual bool has_failed() const { return false; }
 
   virtual void put(std::string_view key, std::string value) = 0;
+  // Like put(), for a `key` that is absent. If it is erased before the next flush, neither change
+  // reaches the disk.
+  virtual void insert(std::string_view key, std::string value) { put(key, std::move(value)); }
   // Does nothing if `key` is absent.
   virtual void erase(std::string_view key) = 0;
 

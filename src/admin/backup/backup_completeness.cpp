@@ -6,6 +6,7 @@
 #include "common/checksum.h"
 #include "metadata/segments/segment_keys.h"
 #include "metadata/segments/segment_table.h"
+#include "metadata/state/extent_run.h"
 #include "metadata/state/keys.h"
 
 namespace quorumfs {
@@ -65,6 +66,8 @@ void BackupCompleteness::add_row(PartitionSummary& partition, std::string_view k
   const std::string_view encoded_id = key.substr(1, sizeof(uint64_t));
   if (key == std::string_view(keys::FixedKey(keys::kInodeTag, kRootInodeId))) {
     has_root_ = true;
+  } else if (key.front() == keys::kExtentTag) {
+    partition.row_counts_by_tag[key.front()] += count_encoded_extents(value);
   } else {
     ++partition.row_counts_by_tag[key.front()];
   }

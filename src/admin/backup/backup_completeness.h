@@ -41,7 +41,7 @@ class BackupCompleteness {
     // Both are empty if their rows are absent.
     proto::PartitionHeader header;
     proto::SegmentTableHeader segment_header;
-    // Without the root, which has no row until it is first changed.
+    // Without the root, which has no row until it is first changed. A run counts once per extent.
     std::map<char, uint64_t> row_counts_by_tag;
     TableDigests entries;
     TableDigests references;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/stripe_geometry.h"
+#include "metadata/queries/reference_page.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -12,38 +13,27 @@ namespace {
 constexpr int64_t kMaxScannedReferenceCount = 8192;
 constexpr int kMaxComparedExtentCount = 2 * kMaxSwapExtentCount;
 
-// Returns where to resume if `budget` or the time ran out. A stripe's extents are never divided.
+// Returns where to resume if `budget` or the time ran out.
 std::optional<uint32_t> collect_usage(const PartitionTables& tables, uint32_t start_offset,
                                       bool includes_extents, const TimeSlice& time_slice,
                                       int64_t& budget, proto::SegmentUsage& usage) {
+  const ReferencePage page = read_reference_page(tables.extents, {usage.segment_id(), start_offset},
+                                                 usage.segment_id(), budget, time_slice);
+  budget -= std::ssize(page.references);
+  usage.set_extent_count(page.references.size());
   RangeSet ranges;
-  uint32_t previous_offset = start_offset;
-  std::optional<uint32_t> next_offset;
-  const auto should_continue = [&](uint32_t fragment_offset) {
-    if (fragment_offset > previous_offset && (budget <= 0 || time_slice.has_ended())) {
-      next_offset = fragment_offset;
+  for (const auto& [inode_id, extent] : page.references) {
+    ranges.add(extent.get_stripe_range());
+    usage.set_live_bytes(usage.live_bytes() + extent.length);
+    if (includes_extents) {
+      proto::FileExtent& file_extent = *usage.add_extents();
+      file_extent.set_inode_id(inode_id);
+      extent.copy_to_proto(*file_extent.mutable_extent());
     }
-    return !next_offset;
-  };
-  tables.extents.scan_references(
-      {usage.segment_id(), start_offset}, usage.segment_id(),
-      [&](InodeId inode_id, const FileExtent& extent) {
-        if (!should_continue(extent.fragment_offset)) return false;
-        --budget;
-        previous_offset = extent.fragment_offset;
-        ranges.add(extent.get_stripe_range());
-        usage.set_live_bytes(usage.live_bytes() + extent.length);
-        usage.set_extent_count(usage.extent_count() + 1);
-        if (includes_extents) {
-          proto::FileExtent& file_extent = *usage.add_extents();
-          file_extent.set_inode_id(inode_id);
-          extent.copy_to_proto(*file_extent.mutable_extent());
-        }
-        return true;
-      },
-      [&](ReferencePosition position) { return should_continue(position.second); });
+  }
   *usage.mutable_ranges() = ranges.to_proto();
-  return next_offset;
+  if (!page.next_position) return std::nullopt;
+  return page.next_position->second;
 }
 
 // Returns the file offsets that still map as in `request.expected_extents()`. If that takes too

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "metadata/queries/reference_page.h"
 #include "protocol/metadata_methods.h"
 
 namespace quorumfs {
@@ -97,27 +98,17 @@ Result<proto::ScanInodesResponse> scan_inodes(const PartitionTables& tables,
 proto::ScanReferencesResponse scan_reverse_index(const PartitionTables& tables,
                                                  const proto::ReferencePosition& start,
                                                  const TimeSlice& time_slice) {
-  const ReferencePosition start_position(start.segment_id(), start.fragment_offset());
+  const auto [references, next_position] =
+      read_reference_page(tables.extents, {start.segment_id(), start.fragment_offset()}, UINT64_MAX,
+                          kMaxReferencePageLength, time_slice);
   proto::ScanReferencesResponse page;
+  if (next_position) {
+    page.mutable_next_position()->set_segment_id(next_position->first);
+    page.mutable_next_position()->set_fragment_offset(next_position->second);
+  }
   std::map<SegmentId, RangeSet> ranges;
-  int reference_count = 0;
-  const auto should_continue = [&](ReferencePosition position) {
-    if (position > start_position &&
-        (reference_count >= kMaxReferencePageLength || time_slice.has_ended())) {
-      page.mutable_next_position()->set_segment_id(position.first);
-      page.mutable_next_position()->set_fragment_offset(position.second);
-    }
-    return !page.has_next_position();
-  };
-  tables.extents.scan_references(
-      start_position, UINT64_MAX,
-      [&](InodeId, const FileExtent& extent) {
-        if (!should_continue({extent.segment_id, extent.fragment_offset})) return false;
-        ++reference_count;
-        ranges[extent.segment_id].add(extent.get_stripe_range());
-        return true;
-      },
-      should_continue);
+  for (const auto& [inode_id, extent] : references)
+    ranges[extent.segment_id].add(extent.get_stripe_range());
   for (const auto& [segment_id, segment_ranges] : ranges) {
     proto::SegmentUsage& usage = *page.add_segments();
     usage.set_segment_id(segment_id);

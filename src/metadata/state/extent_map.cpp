@@ -22,7 +22,10 @@ uint32_t get_layer_index(const proto::InodeRecord& inode, uint64_t offset) {
   return next_region == inode.regions().begin() ? 0 : (next_region - 1)->layer();
 }
 
-void subtract_allocated_bytes(proto::InodeRecord& inode, uint64_t length) {
+// Subtracts the bytes that `run` has in `range`.
+void subtract_allocated_bytes(proto::InodeRecord& inode, const ExtentRun& run, Range range) {
+  const uint64_t length =
+      std::min(run.get_range().end, range.end) - std::max(run.get_range().begin, range.begin);
   inode.mutable_attributes()->set_allocated_bytes(inode.attributes().allocated_bytes() - length);
 }
 
@@ -98,20 +101,22 @@ void ExtentMap::scan_range(const proto::InodeRecord& inode, Range range,
 uint64_t ExtentMap::read_snapshot_range(const proto::InodeRecord& inode, SnapshotId snapshot_id,
                                         Range range, SnapshotId min_birth_id,
                                         ExtentList& extents) const {
-  int live_row_budget = kMaxExtentPageLength / 2;
+  int live_extent_budget = kMaxExtentPageLength / 2;
   int preserved_row_budget = kMaxExtentPageLength / 2;
   std::vector<FileExtent> visible_extents;
   for (const Section& section :
        list_sections(inode, {range.begin, std::min(range.end, inode.attributes().size())})) {
     if (section.range.begin >= range.end) break;
-    extents_.scan_extents(section.layer, section.range, UINT64_MAX, [&](const FileExtent& extent) {
-      const SnapshotId birth_id = extents_.get_birth_id(section.layer, extent);
-      if (birth_id >= min_birth_id && birth_id < snapshot_id) {
-        visible_extents.push_back(extent.get_slice(section.range));
+    extents_.scan_runs(section.layer, section.range, UINT64_MAX, [&](const ExtentRun& run) {
+      for (const FileExtent& extent : run.find_extents(section.range)) {
+        if (run.birth_id >= min_birth_id && run.birth_id < snapshot_id) {
+          visible_extents.push_back(extent.get_slice(section.range));
+        }
+        if (--live_extent_budget > 0) continue;
+        range.end = std::min(section.range.end, extent.get_end());
+        return false;
       }
-      if (--live_row_budget > 0) return true;
-      range.end = std::min(section.range.end, extent.get_end());
-      return false;
+      return true;
     });
     extents_.scan_preserved_extents(
         section.layer, section.range.begin, [&](const PreservedExtent& preserved) {
@@ -143,9 +148,17 @@ void ExtentMap::remap_range(const proto::InodeRecord& inode, const FileExtent& r
   }
 }
 
-void ExtentMap::add_extent(proto::InodeRecord& inode, const FileExtent& extent) {
+void ExtentMap::add_extent(proto::InodeRecord& inode, const FileExtent& extent,
+                           bool may_extend_run) {
   for (const Section& section : list_sections(inode, extent.get_range())) {
-    extents_.insert_extent(section.layer, extent.get_slice(section.range));
+    const uint64_t begin = section.range.begin;
+    // At the start of a region, the layer's preceding run is dead.
+    if (may_extend_run &&
+        (begin == 0 || get_layer_index(inode, begin - 1) == section.layer.index)) {
+      extents_.append_extent(section.layer, extent.get_slice(section.range));
+    } else {
+      extents_.insert_extent(section.layer, extent.get_slice(section.range));
+    }
   }
   inode.mutable_attributes()->set_allocated_bytes(inode.attributes().allocated_bytes() +
                                                   extent.length);
@@ -162,8 +175,8 @@ void ExtentMap::clear_range(proto::InodeRecord& inode, Range range, size_t remov
   const SectionList sections = list_sections(inode, range);
   if (try_remove_extents(inode, sections, removal_limit)) return;
 
-  split_extent(sections.front(), range.begin);
-  if (range.end != UINT64_MAX) split_extent(sections.back(), range.end);
+  split_run(sections.front(), range.begin);
+  if (range.end != UINT64_MAX) split_run(sections.back(), range.end);
   assign_layer(inode, range, choose_empty_layer(inode, sections));
   for (const Section& section : sections) store_garbage(section.layer, section.range);
 }
@@ -179,35 +192,36 @@ void ExtentMap::move_layers(proto::InodeRecord& source, proto::InodeRecord& targ
 bool ExtentMap::try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
                                    size_t removal_limit) {
   if (sections.size() > removal_limit) return false;
-  absl::InlinedVector<std::pair<const Section*, FileExtent>, 8> removals;
+  absl::InlinedVector<std::pair<const Section*, ExtentRun>, 8> removals;
+  size_t extent_count = 0;
   for (const Section& section : sections) {
     const uint64_t end_limit = std::min(section.region_end, inode.attributes().size());
     if (section.range.begin >= end_limit) break;
-    extents_.scan_extents(section.layer,
-                          {section.range.begin, std::min(section.range.end, end_limit)}, end_limit,
-                          [&](const FileExtent& extent) {
-                            removals.emplace_back(&section, extent);
-                            return removals.size() <= removal_limit;
-                          });
-    if (removals.size() > removal_limit) return false;
+    const Range range{section.range.begin, std::min(section.range.end, end_limit)};
+    extents_.scan_runs(section.layer, range, end_limit, [&](const ExtentRun& run) {
+      removals.emplace_back(&section, run);
+      extent_count += run.find_extents(range).size();
+      return extent_count <= removal_limit;
+    });
+    if (extent_count > removal_limit) return false;
   }
-  for (const auto& [section, extent] : removals) {
-    extents_.remove_extent_part(section->layer, extent, section->range);
-    subtract_allocated_bytes(inode, extent.get_slice(section->range).length);
+  for (const auto& [section, run] : removals) {
+    extents_.remove_run_part(section->layer, run, section->range);
+    subtract_allocated_bytes(inode, run, section->range);
   }
   return true;
 }
 
-void ExtentMap::split_extent(const Section& section, uint64_t offset) {
+void ExtentMap::split_run(const Section& section, uint64_t offset) {
   if (offset >= section.region_end) return;
-  std::optional<FileExtent> found;
-  extents_.scan_extents(section.layer, {offset, offset + 1}, section.region_end,
-                        [&](const FileExtent& extent) {
-                          found = extent;
-                          return false;
-                        });
-  if (found && found->file_offset < offset) {
-    extents_.remove_extent_part(section.layer, *found, {offset, offset});
+  std::optional<ExtentRun> found;
+  extents_.scan_runs(section.layer, {offset, offset + 1}, section.region_end,
+                     [&](const ExtentRun& run) {
+                       found = run;
+                       return false;
+                     });
+  if (found && found->get_range().begin < offset) {
+    extents_.remove_run_part(section.layer, *found, {offset, offset});
   }
 }
 
@@ -258,20 +272,25 @@ size_t ExtentMap::collect_garbage(proto::InodeRecord* inode, size_t removal_limi
   const auto [inode_id, layer_index, end] = garbage_.begin()->first;
   const Garbage garbage = garbage_.begin()->second;
   const ExtentLayer layer{inode_id, layer_index, garbage.volume_id, garbage.cut_id};
-  const Range range{garbage.begin, end};
-  std::vector<FileExtent> removals;
-  extents_.scan_extents(layer, range, end, [&](const FileExtent& extent) {
-    removals.push_back(extent);
-    return removals.size() < removal_limit;
+  Range removed_range{garbage.begin, end};
+  std::vector<ExtentRun> runs;
+  size_t extent_count = 0;
+  extents_.scan_runs(layer, removed_range, end, [&](const ExtentRun& run) {
+    runs.push_back(run);
+    const size_t removed_count = std::min(run.extents.size(), removal_limit - extent_count);
+    extent_count += removed_count;
+    if (extent_count < removal_limit) return true;
+    removed_range.end = run.extents[removed_count - 1].get_end();
+    return false;
   });
-  for (const FileExtent& extent : removals) {
-    extents_.remove_extent_part(layer, extent, range);
+  for (const ExtentRun& run : runs) {
+    extents_.remove_run_part(layer, run, removed_range);
     if (inode != nullptr && layer_index >= inode->lowest_layer()) {
-      subtract_allocated_bytes(*inode, extent.length);
+      subtract_allocated_bytes(*inode, run, removed_range);
     }
   }
-  store_garbage(layer, {removals.size() == removal_limit ? removals.back().get_end() : end, end});
-  return std::min(removal_limit, removals.size() + kRangeCost);
+  store_garbage(layer, {removed_range.end, end});
+  return std::min(removal_limit, extent_count + kRangeCost);
 }
 
 }  // namespace quorumfs

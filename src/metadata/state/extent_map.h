@@ -16,7 +16,7 @@ namespace quorumfs {
 // A file's offsets are divided into regions, each of which takes its extents from one layer.
 // Nearly every file has a single region. When a change would remove too many extents, the range
 // moves to a layer that is empty there, and the old extents become garbage, which
-// collect_garbage() removes in batches. No extent crosses the bounds of a region or garbage range.
+// collect_garbage() removes in batches. No run crosses the bounds of a region or garbage range.
 //
 // The methods maintain the inode's regions and `allocated_bytes`, and no other attribute. They
 // rely on the file having no live extent beyond its `size`. The snapshots up to the inode's
@@ -42,8 +42,9 @@ class ExtentMap {
 
   // Makes `range` a hole. Call it before raising the inode's `rewrite_version`.
   void clear_range(proto::InodeRecord& inode, Range range, size_t removal_limit = kRemovalLimit);
-  // The extent's range must be a hole.
-  void add_extent(proto::InodeRecord& inode, const FileExtent& extent);
+  // The extent's range must be a hole. `may_extend_run` requires what
+  // ExtentStore::append_extent() does.
+  void add_extent(proto::InodeRecord& inode, const FileExtent& extent, bool may_extend_run = false);
   // Like clear_range() and add_extent() for a copy of the same data, which snapshots then use too.
   // The extent's range must have no hole.
   void remap_range(const proto::InodeRecord& inode, const FileExtent& replacement);
@@ -83,7 +84,7 @@ class ExtentMap {
   // Returns false, without a change, if the sections have more than `removal_limit` extents.
   bool try_remove_extents(proto::InodeRecord& inode, const SectionList& sections,
                           size_t removal_limit);
-  void split_extent(const Section& section, uint64_t offset);
+  void split_run(const Section& section, uint64_t offset);
   uint32_t choose_empty_layer(proto::InodeRecord& inode, const SectionList& sections) const;
   bool has_garbage(ExtentLayer layer, Range range) const;
   // Sets the begin of the garbage range that ends at `range.end`. An empty range removes it.

@@ -7,14 +7,19 @@
 namespace quorumfs {
 namespace {
 
-// Keyed by the extent's end, so that a forward scan finds the extent that contains an offset.
+// Keyed by the run's end, so that a forward scan finds the run that contains an offset.
 auto make_extent_key(ExtentLayer layer, uint64_t end) {
   return keys::FixedKey(keys::kExtentTag, layer.inode_id, layer.index, end);
 }
 
-auto make_reference_key(ExtentLayer layer, const FileExtent& extent) {
-  return keys::FixedKey(keys::kReferenceTag, extent.segment_id, extent.fragment_offset,
-                        layer.inode_id, layer.index, extent.get_end());
+ReferencePosition get_position(const FileExtent& extent) {
+  return {extent.segment_id, extent.fragment_offset};
+}
+
+// `position` is that of the run's first extent.
+auto make_reference_key(ExtentLayer layer, ReferencePosition position, uint64_t end) {
+  return keys::FixedKey(keys::kReferenceTag, position.first, position.second, layer.inode_id,
+                        layer.index, end);
 }
 
 auto make_hint_key(SegmentId segment_id) {
@@ -25,114 +30,120 @@ auto make_swap_key(SegmentId segment_id) {
   return keys::FixedKey(keys::kUnconfirmedSwapTag, segment_id);
 }
 
-// Both values start with these fields. Usually two of them are 0.
-void read_lengths(VarintReader& reader, uint64_t end, FileExtent& extent) {
-  extent.length = reader.read_varint();
-  extent.stripe_length = extent.length + reader.read_varint();
-  extent.stripe_data_offset = reader.read_varint();
-  extent.file_offset = end - extent.length;
-}
-
-FileExtent decode_extent(std::string_view key, std::string_view value,
-                         SnapshotId* birth_id = nullptr) {
-  FileExtent extent;
-  VarintReader reader(value);
-  read_lengths(reader, decode_key_integer<uint64_t>(key, key.size() - sizeof(uint64_t)), extent);
-  const PartitionId owner = reader.read_varint();
-  const Epoch epoch = reader.read_varint();
-  extent.segment_id = make_segment_id(owner, epoch, reader.read_varint());
-  extent.fragment_offset = reader.read_varint();
-  if (birth_id != nullptr) *birth_id = reader.read_optional_varint();
-  return extent;
-}
-
-std::string encode_lengths(const FileExtent& extent) {
-  return encode_varints(extent.length, extent.stripe_length - extent.length,
-                        extent.stripe_data_offset);
-}
-
-std::string encode_stripe_position(const FileExtent& extent) {
-  return encode_varints(get_segment_owner(extent.segment_id), get_segment_epoch(extent.segment_id),
-                        extent.segment_id & kMaxSegmentCounter, extent.fragment_offset);
+void decode_extent_row(std::string_view key, std::string_view value, ExtentRun& run) {
+  decode_extent_value(value, decode_key_integer<uint64_t>(key, key.size() - sizeof(uint64_t)), run);
 }
 
 std::string make_preserved_reference_key(const PreservedExtent& preserved) {
-  return encode_key(std::string_view(make_reference_key(preserved.layer, preserved.extent)),
-                    preserved.lifetime.death_id);
+  const auto& [layer, extent, lifetime] = preserved;
+  return encode_key(
+      std::string_view(make_reference_key(layer, get_position(extent), extent.get_end())),
+      lifetime.death_id);
 }
 
 }  // namespace
 
 PreservedExtent PreservedExtent::from_row(const PreservedRow& row) {
   keys::KeyParser parser(row.key);
+  ExtentRun run;
+  decode_extent_row(row.key, row.value, run);
   return {{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()},
-          decode_extent(row.key, row.value),
+          run.extents.front(),
           row.lifetime};
 }
 
 void ExtentStore::insert_extent(ExtentLayer layer, const FileExtent& extent) {
-  put_extent(layer, extent, snapshots_.get_stamp(layer.volume_id, layer.cut_id));
+  put_run(layer, {{extent}, snapshots_.get_stamp(layer.volume_id, layer.cut_id)});
 }
 
-void ExtentStore::put_extent(ExtentLayer layer, const FileExtent& extent, SnapshotId birth_id) {
-  const std::string lengths = encode_lengths(extent);
-  std::string value = lengths + encode_stripe_position(extent);
-  if (birth_id != 0) value += encode_varints(birth_id);
-  store_.put(make_extent_key(layer, extent.get_end()), std::move(value));
-  store_.put(make_reference_key(layer, extent), lengths);
-  statistics_.set_extent_count(statistics_.extent_count() + 1);
-  statistics_.set_extent_bytes(statistics_.extent_bytes() + extent.length);
+// The run moves to the keys of its new end. GroupStore::insert() lets the write buffer drop the
+// rows that the next append replaces.
+void ExtentStore::append_extent(ExtentLayer layer, const FileExtent& extent) {
+  const SnapshotId birth_id = snapshots_.get_stamp(layer.volume_id, layer.cut_id);
+  std::optional<ExtendedRun> extended;
+  if (extent.file_offset > 0) {
+    if (const auto value = store_.get_view(make_extent_key(layer, extent.file_offset)))
+      extended = extend_encoded_run(*value, extent, birth_id);
+  }
+  const uint64_t end = extent.get_end();
+  if (extended) {
+    const ReferencePosition position(extent.segment_id, extended->first_fragment_offset);
+    erase_rows(layer, position, extent.file_offset);
+    store_.insert(make_reference_key(layer, position, end), extended->value);
+    store_.insert(make_extent_key(layer, end), std::move(extended->value));
+  } else {
+    const ExtentRun run{{extent}, birth_id};
+    store_.insert(make_reference_key(layer, get_position(extent), end),
+                  encode_reference_value(run));
+    store_.insert(make_extent_key(layer, end), encode_extent_value(run));
+  }
+  add_to_statistics(1, extent.length);
 }
 
-void ExtentStore::erase_extent(ExtentLayer layer, const FileExtent& extent) {
-  store_.erase(make_extent_key(layer, extent.get_end()));
-  store_.erase(make_reference_key(layer, extent));
-  statistics_.set_extent_count(statistics_.extent_count() - 1);
-  statistics_.set_extent_bytes(statistics_.extent_bytes() - extent.length);
+void ExtentStore::put_run(ExtentLayer layer, const ExtentRun& run) {
+  const Range range = run.get_range();
+  store_.put(make_extent_key(layer, range.end), encode_extent_value(run));
+  store_.put(make_reference_key(layer, get_position(run.extents.front()), range.end),
+             encode_reference_value(run));
+  add_to_statistics(std::ssize(run.extents), static_cast<int64_t>(range.get_length()));
 }
 
-void ExtentStore::remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range) {
+void ExtentStore::erase_rows(ExtentLayer layer, ReferencePosition position, uint64_t end) {
+  store_.erase(make_extent_key(layer, end));
+  store_.erase(make_reference_key(layer, position, end));
+}
+
+void ExtentStore::add_to_statistics(int64_t extent_count, int64_t byte_count) {
+  statistics_.set_extent_count(statistics_.extent_count() + extent_count);
+  statistics_.set_extent_bytes(statistics_.extent_bytes() + byte_count);
+}
+
+void ExtentStore::remove_run_part(ExtentLayer layer, const ExtentRun& run, Range range) {
   // Every future snapshot sees the remainders, so only the present ones need their birth id.
-  const RowLifetime lifetime{
-      layer.volume_id, snapshots_.has_snapshots(layer.volume_id) ? get_birth_id(layer, extent) : 0,
-      snapshots_.get_stamp(layer.volume_id, layer.cut_id)};
-  erase_extent(layer, extent);
+  const RowLifetime lifetime{layer.volume_id,
+                             snapshots_.has_snapshots(layer.volume_id) ? run.birth_id : 0,
+                             snapshots_.get_stamp(layer.volume_id, layer.cut_id)};
+  const FileExtent& first_extent = run.extents.front();
+  erase_rows(layer, get_position(first_extent), run.get_range().end);
+  add_to_statistics(-std::ssize(run.extents), -static_cast<int64_t>(run.get_range().get_length()));
   if (!lifetime.is_empty() && range.get_length() > 0) {
-    insert_preserved_extent({layer, extent.get_slice(range), lifetime});
+    for (const FileExtent& extent : run.find_extents(range))
+      insert_preserved_extent({layer, extent.get_slice(range), lifetime});
   }
   for (const Range kept_range : {Range{0, range.begin}, Range{range.end, UINT64_MAX}}) {
-    const FileExtent remainder = extent.get_slice(kept_range);
-    if (remainder.length > 0) put_extent(layer, remainder, lifetime.birth_id);
+    ExtentRun remainder = run.get_slice(kept_range);
+    remainder.birth_id = lifetime.birth_id;
+    if (!remainder.extents.empty()) put_run(layer, remainder);
   }
   if (range.get_length() > 0) {
-    store_.put(make_hint_key(extent.segment_id), encode_varints(log_index_));
+    store_.put(make_hint_key(first_extent.segment_id), encode_varints(log_index_));
   }
 }
 
 void ExtentStore::remap_range(ExtentLayer layer, const FileExtent& replacement,
                               uint64_t end_limit) {
-  std::vector<FileExtent> old_extents;
-  scan_extents(layer, replacement.get_range(), end_limit, [&](const FileExtent& extent) {
-    old_extents.push_back(extent);
+  std::vector<ExtentRun> old_runs;
+  scan_runs(layer, replacement.get_range(), end_limit, [&](const ExtentRun& run) {
+    old_runs.push_back(run);
     return true;
   });
   layer.cut_id = 0;
   std::map<SnapshotId, RangeSet> ranges_by_birth_id;
-  for (const FileExtent& extent : old_extents) {
-    ranges_by_birth_id[get_birth_id(layer, extent)].add(extent.get_range());
-    remove_extent_part(layer, extent, replacement.get_range());
+  for (const ExtentRun& run : old_runs) {
+    ranges_by_birth_id[run.birth_id].add(run.get_range());
+    remove_run_part(layer, run, replacement.get_range());
   }
   for (const auto& [birth_id, ranges] : ranges_by_birth_id) {
-    for (const Range range : ranges) put_extent(layer, replacement.get_slice(range), birth_id);
+    for (const Range range : ranges) put_run(layer, {{replacement.get_slice(range)}, birth_id});
   }
 }
 
 void ExtentStore::insert_preserved_extent(const PreservedExtent& preserved) {
   const auto& [layer, extent, lifetime] = preserved;
-  const std::string lengths = encode_lengths(extent);
-  put_preserved_row(store_, {make_extent_key(layer, extent.get_end()),
-                             lengths + encode_stripe_position(extent), lifetime});
-  store_.put(make_preserved_reference_key(preserved), lengths);
+  const ExtentRun run{{extent}};
+  put_preserved_row(store_,
+                    {make_extent_key(layer, extent.get_end()), encode_extent_value(run), lifetime});
+  store_.put(make_preserved_reference_key(preserved), encode_reference_value(run));
   snapshots_.count_preserved_extent(lifetime.volume_id, extent.length, 1);
 }
 
@@ -172,63 +183,72 @@ void ExtentStore::scan_preserved_extents(
       [&](const PreservedRow& row) { return visitor(PreservedExtent::from_row(row)); });
 }
 
-SnapshotId ExtentStore::get_birth_id(ExtentLayer layer, const FileExtent& extent) const {
-  const auto key = make_extent_key(layer, extent.get_end());
-  SnapshotId birth_id = 0;
-  if (const auto value = store_.get_view(key)) decode_extent(key, *value, &birth_id);
-  return birth_id;
-}
-
-void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
-                               absl::FunctionRef<bool(const FileExtent&)> visitor) const {
+void ExtentStore::scan_runs(ExtentLayer layer, Range range, uint64_t end_limit,
+                            absl::FunctionRef<bool(const ExtentRun&)> visitor) const {
   const uint64_t last_end =
       end_limit - range.end > kMaxStripeLength ? range.end + kMaxStripeLength : end_limit;
   // No extent ends at UINT64_MAX.
   const uint64_t scan_end = last_end == UINT64_MAX ? last_end : last_end + 1;
+  ExtentRun run;
+  const auto visit_row = [&](std::string_view key, std::string_view value) {
+    decode_extent_row(key, value, run);
+    return run.get_range().begin < range.end && visitor(run) && run.get_range().end < range.end;
+  };
   store_.scan(make_extent_key(layer, range.begin + 1), make_extent_key(layer, scan_end),
-              [&](std::string_view key, std::string_view value) {
-                const FileExtent extent = decode_extent(key, value);
-                return extent.file_offset < range.end && visitor(extent) &&
-                       extent.get_end() < range.end;
-              });
+              std::cref(visit_row));
+}
+
+void ExtentStore::scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
+                               absl::FunctionRef<bool(const FileExtent&)> visitor) const {
+  scan_runs(layer, range, end_limit, [&](const ExtentRun& run) {
+    return std::ranges::all_of(run.find_extents(range), visitor);
+  });
 }
 
 void ExtentStore::scan_inode_extents(
     InodeId first_id, InodeId last_id,
     absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
     absl::FunctionRef<bool(InodeId)> gap_handler) const {
+  ExtentRun run;
   store_.scan_interruptibly(
       make_extent_key({first_id, 0}, 0), make_extent_key({last_id, UINT32_MAX}, UINT64_MAX),
       [&](std::string_view key, std::string_view value) {
         keys::KeyParser parser(key);
-        return visitor({parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()},
-                       decode_extent(key, value));
+        const ExtentLayer layer{parser.read_integer<InodeId>(), parser.read_integer<uint32_t>()};
+        decode_extent_row(key, value, run);
+        return std::ranges::all_of(
+            run.extents, [&](const FileExtent& extent) { return visitor(layer, extent); });
       },
       [&](std::string_view resume_key) {
         return gap_handler(keys::KeyParser(resume_key).read_integer<InodeId>());
       });
 }
 
-void ExtentStore::scan_references(ReferencePosition start, SegmentId last_segment_id,
-                                  absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
-                                  absl::FunctionRef<bool(ReferencePosition)> gap_handler) const {
+void ExtentStore::scan_references(
+    ReferencePosition start, SegmentId last_segment_id,
+    absl::FunctionRef<void(InodeId, const FileExtent&)> visitor,
+    absl::FunctionRef<bool(ReferencePosition)> should_continue) const {
+  const auto read_position = [](keys::KeyParser& parser) {
+    return ReferencePosition{parser.read_integer<SegmentId>(), parser.read_integer<uint32_t>()};
+  };
+  ExtentRun run;
   store_.scan_interruptibly(
       keys::FixedKey(keys::kReferenceTag, start.first, start.second),
       keys::FixedKey(keys::kReferenceTag, last_segment_id, UINT32_MAX),
       [&](std::string_view key, std::string_view value) {
         keys::KeyParser parser(key);
-        FileExtent extent;
-        extent.segment_id = parser.read_integer<SegmentId>();
-        extent.fragment_offset = parser.read_integer<uint32_t>();
+        const ReferencePosition position = read_position(parser);
+        if (!should_continue(position)) return false;
         const auto inode_id = parser.read_integer<InodeId>();
         parser.read_integer<uint32_t>();
-        VarintReader reader(value);
-        read_lengths(reader, parser.read_integer<uint64_t>(), extent);
-        return visitor(inode_id, extent);
+        decode_reference_value(value, parser.read_integer<uint64_t>(), position.first,
+                               position.second, run);
+        for (const FileExtent& extent : run.extents) visitor(inode_id, extent);
+        return true;
       },
       [&](std::string_view resume_key) {
         keys::KeyParser parser(resume_key);
-        return gap_handler({parser.read_integer<SegmentId>(), parser.read_integer<uint32_t>()});
+        return should_continue(read_position(parser));
       });
 }
 

@@ -3,8 +3,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "metadata/snapshots/preserved_rows.h"
+#include "metadata/state/extent_run.h"
 #include "proto/partition.pb.h"
-#include "protocol/file_extent.h"
 #include "replication/group_store.h"
 
 namespace quorumfs {
@@ -38,7 +38,8 @@ struct PreservedExtent {
 // A segment and a fragment offset.
 using ReferencePosition = std::pair<SegmentId, uint32_t>;
 
-// Stores every extent twice, by file and by segment, and notes which segments lose extents.
+// Stores every extent twice, by file and by segment, and notes which segments lose extents. An
+// ExtentRun has one row in each of the two tables.
 class ExtentStore {
  public:
   ExtentStore(GroupStore& store, proto::PartitionStatistics& statistics, SnapshotTable& snapshots)
@@ -50,12 +51,15 @@ class ExtentStore {
 
   // `extent` must not overlap another one of the layer.
   void insert_extent(ExtentLayer layer, const FileExtent& extent);
-  // Removes the part of the stored `extent` that lies in `range`. With an empty `range` inside
-  // `extent`, this splits it there.
-  void remove_extent_part(ExtentLayer layer, const FileExtent& extent, Range range);
+  // Like insert_extent(), but adds `extent` to the run that ends at its file offset, if that can
+  // take it. Only for newly written data: see scan_references(). Requires kExtentRunsFeature.
+  void append_extent(ExtentLayer layer, const FileExtent& extent);
+  // Removes the part of the stored `run` that lies in `range`. With an empty `range` inside `run`,
+  // this splits it there.
+  void remove_run_part(ExtentLayer layer, const ExtentRun& run, Range range);
 
   // Maps the range of `replacement`, which has no hole in the layer, to a copy of its data. Each
-  // byte stays in the same snapshots. `end_limit` is as in scan_extents().
+  // byte stays in the same snapshots. `end_limit` is as in scan_runs().
   void remap_range(ExtentLayer layer, const FileExtent& replacement, uint64_t end_limit);
 
   void insert_preserved_extent(const PreservedExtent& preserved);
@@ -67,24 +71,29 @@ class ExtentStore {
   // `visitor` returns false. Those of different snapshots can overlap.
   void scan_preserved_extents(ExtentLayer layer, uint64_t offset,
                               absl::FunctionRef<bool(const PreservedExtent&)> visitor) const;
-  // `extent` must be stored, and untrimmed.
-  SnapshotId get_birth_id(ExtentLayer layer, const FileExtent& extent) const;
 
-  // Visits the extents that overlap `range`, in order and untrimmed, until `visitor` returns false.
+  // Visits the runs that overlap `range`, in order and untrimmed, until `visitor` returns false.
   // None of them may end after `end_limit`; a tight limit avoids a scan over deleted keys.
+  void scan_runs(ExtentLayer layer, Range range, uint64_t end_limit,
+                 absl::FunctionRef<bool(const ExtentRun&)> visitor) const;
+  // Like scan_runs(), for each of their extents that overlaps `range`.
   void scan_extents(ExtentLayer layer, Range range, uint64_t end_limit,
                     absl::FunctionRef<bool(const FileExtent&)> visitor) const;
   // Visits the live and dead extents of the inodes `first_id` to `last_id`, in order. Within a long
-  // run of deleted ones it calls `gap_handler` with the inode that it has reached, and stops if
-  // that returns false.
+  // sequence of deleted ones it calls `gap_handler` with the inode that it has reached, and stops
+  // if that returns false.
   void scan_inode_extents(InodeId first_id, InodeId last_id,
                           absl::FunctionRef<bool(ExtentLayer, const FileExtent&)> visitor,
                           absl::FunctionRef<bool(InodeId)> gap_handler) const;
-  // Visits the extents that refer to the positions from `start` to the end of `last_segment_id`, in
-  // that order. `gap_handler` is as above.
+  // Visits the extents of the runs whose first stripe lies between `start` and the end of
+  // `last_segment_id`, in the order of those positions. Before each run, and within a long sequence
+  // of deleted rows, it passes the position at which a later scan can resume to `should_continue`.
+  //
+  // A scan that resumes after changes misses no reference that existed all the time, because the
+  // parts of a run have no lower position than the run had. It can visit one twice.
   void scan_references(ReferencePosition start, SegmentId last_segment_id,
-                       absl::FunctionRef<bool(InodeId, const FileExtent&)> visitor,
-                       absl::FunctionRef<bool(ReferencePosition)> gap_handler) const;
+                       absl::FunctionRef<void(InodeId, const FileExtent&)> visitor,
+                       absl::FunctionRef<bool(ReferencePosition)> should_continue) const;
 
   // In order of epoch, and then of id.
   void list_segment_hints(SegmentId start_id, Epoch epoch_limit, uint32_t limit,
@@ -100,8 +109,9 @@ class ExtentStore {
   void clear_unconfirmed_swap(const proto::SegmentHint& swap);
 
  private:
-  void put_extent(ExtentLayer layer, const FileExtent& extent, SnapshotId birth_id);
-  void erase_extent(ExtentLayer layer, const FileExtent& extent);
+  void put_run(ExtentLayer layer, const ExtentRun& run);
+  void erase_rows(ExtentLayer layer, ReferencePosition position, uint64_t end);
+  void add_to_statistics(int64_t extent_count, int64_t byte_count);
 
   GroupStore& store_;
   proto::PartitionStatistics& statistics_;

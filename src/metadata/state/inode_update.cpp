@@ -71,11 +71,14 @@ proto::InodeAttributes& InodeUpdate::change_attributes(int64_t time_ns) {
 
 void InodeUpdate::write_extents(uint64_t offset, const ExtentList& extents, int64_t time_ns) {
   clear_range({offset, offset + get_total_length(extents)}, time_ns);
+  // Other writes would pay for the lookup of a run, and rarely continue one.
+  const bool may_extend_run =
+      offset == get_attributes().size() && tables_.has_feature(kExtentRunsFeature);
   for (const proto::Extent& requested_extent : extents) {
     FileExtent extent = FileExtent::from_proto(requested_extent);
     extent.file_offset = offset;
     offset += extent.length;
-    tables_.extent_map.add_extent(*record_, extent);
+    tables_.extent_map.add_extent(*record_, extent, may_extend_run);
     update_file_hint(extent);
   }
   record_->mutable_attributes()->set_size(std::max(get_attributes().size(), offset));

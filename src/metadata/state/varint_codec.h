@@ -13,12 +13,19 @@
 namespace quorumfs {
 
 template <std::unsigned_integral... Integers>
-std::string encode_varints(Integers... values) {
+void append_varints(std::string& output, Integers... values) {
   constexpr size_t kMaxVarintLength = 10;
   std::array<uint8_t, kMaxVarintLength * sizeof...(values)> bytes;
   uint8_t* end = bytes.data();
   ((end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(values, end)), ...);
-  return {reinterpret_cast<const char*>(bytes.data()), static_cast<size_t>(end - bytes.data())};
+  output.append(reinterpret_cast<const char*>(bytes.data()), end - bytes.data());
+}
+
+template <std::unsigned_integral... Integers>
+std::string encode_varints(Integers... values) {
+  std::string output;
+  append_varints(output, values...);
+  return output;
 }
 
 // Reads a stored value, which the store has verified.

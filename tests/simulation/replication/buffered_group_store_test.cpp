@@ -43,7 +43,11 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
   for (int step = 0; step < 20'000; ++step) {
     const std::string key = draw_key();
     if (const uint64_t choice = host.get_random_below(21); choice < 10) {
-      store.put(key, std::to_string(step));
+      if (choice < 5 && !expected.get(key)) {
+        store.insert(key, std::to_string(step));
+      } else {
+        store.put(key, std::to_string(step));
+      }
       expected.put(key, std::to_string(step));
     } else if (choice < 20) {
       store.erase(key);
@@ -60,6 +64,19 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
     ASSERT_EQ(store.get(begin), expected.get(begin));
     ASSERT_EQ(scan(store, begin, end, limit), scan(expected, begin, end, limit));
   }
+}
+
+TEST(BufferedGroupStoreTest, InsertedAndErasedKeyIsNotFlushed) {
+  Simulator simulator(1);
+  SimulatedHost& host = simulator.get_host("node");
+  ReplicaStorage storage(host, host.get_disk(), [] { FAIL(); });
+  ASSERT_TRUE(is_ok(storage.open({.journal_bytes = 256 << 10, .restart_reserve_bytes = 0})));
+  BufferedGroupStore store(storage, 7);
+  store.insert("key", "first");
+  store.put("key", "second");
+  store.erase("key");
+  EXPECT_EQ(store.get_buffered_bytes(), 0);
+  EXPECT_TRUE(store.begin_flush().empty());
 }
 
 TEST(BufferedGroupStoreTest, ReadErrorDuringIsolationReachesTheStorageAtItsEnd) {

@@ -181,6 +181,18 @@ TEST_F(BackupCompletenessTest, MissingRunIsRefusedAfterARestore) {
   expect_missing_runs_refused(take_backup(), "DEIPRTXfhnps");
 }
 
+TEST_F(BackupCompletenessTest, RowWithSeveralExtentsIsCountedAndRequired) {
+  proto::PartitionCommand command;
+  command.set_raise_format_version(kExtentRunsFeature.version);
+  get_value(partitions[0].apply(command));
+  const auto file = run_mutation(0, make_create(kRootInodeId, "log"));
+  const SegmentId segment_id = open_segment(0);
+  for (uint64_t index = 0; index < ExtentRun::kMaxExtentCount + 2; ++index)
+    run_mutation(0, make_append(file, make_extent(10, 5 * index, segment_id)));
+  ASSERT_EQ(partitions[0].store.count_keys(keys::kExtentTag), 2);
+  expect_missing_runs_refused(take_backup(), "ER");
+}
+
 TEST_F(BackupCompletenessTest, BackupAfterALossyRecoveryPasses) {
   run_mutation(0, make_create(kRootInodeId, "first"));
   run_workload();

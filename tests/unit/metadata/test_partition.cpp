@@ -23,6 +23,11 @@ void CountingStore::put(std::string_view key, std::string value) {
   contents.put(key, std::move(value));
 }
 
+void CountingStore::insert(std::string_view key, std::string value) {
+  EXPECT_FALSE(contents.get_view(key));
+  put(key, std::move(value));
+}
+
 void CountingStore::erase(std::string_view key) {
   ++operation_count;
   contents.erase(key);

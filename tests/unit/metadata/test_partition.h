@@ -16,6 +16,8 @@ class CountingStore final : public GroupStore {
   std::optional<std::string_view> get_view(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
   void put(std::string_view key, std::string value) override;
+  // Fails the test if `key` exists.
+  void insert(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
 
   size_t count_keys(char tag) const;

@@ -46,7 +46,7 @@ class TimeSliceTest : public testing::Test {
   }
   void erase_keys(uint32_t index) {
     store.erase(keys::make_entry_key(kRootInodeId, get_name(index)));
-    tables->extents.remove_extent_part({}, get_extent(index), get_extent(index).get_range());
+    tables->extents.remove_run_part({}, {{get_extent(index)}}, get_extent(index).get_range());
     expected_indexes.erase(index);
   }
   void flush_buffer() {
