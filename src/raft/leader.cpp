@@ -88,6 +88,10 @@ Leader::Follower* Leader::find_follower(NodeId node_id) {
   return found == followers_.end() ? nullptr : &*found;
 }
 
+void Leader::set_led_group_count(NodeId node_id, uint32_t group_count) {
+  if (Follower* follower = find_follower(node_id)) follower->led_group_count = group_count;
+}
+
 void Leader::handle_append_response(NodeId sender_id, const Message& response) {
   Follower* follower = find_follower(sender_id);
   if (follower == nullptr || response.sequence() <= follower->restart_sequence ||
@@ -235,19 +239,27 @@ void Leader::confirm_reads() {
   }
 }
 
-// A successor keeps its rank while it is fast and steady, or while no other follower is better.
+// A successor keeps its rank while no follower of a later rank, or of none, is better. If it led
+// more groups than another, its takeover would be followed by a transfer.
 void Leader::select_successors() {
   const Duration max_response_time = get_max_response_time();
+  constexpr std::pair<int, int64_t> kUnsuitable{0, 0};
   const auto get_suitability = [&](const Follower& follower) {
-    return is_fast_candidate(follower, max_response_time) ? 1 + is_steady(follower) : 0;
+    if (!is_fast_candidate(follower, max_response_time)) return kUnsuitable;
+    return std::pair(1 + is_steady(follower), -follower.led_group_count);
   };
   for (uint32_t rank = 1; rank <= kSuccessorCount; ++rank) {
     const auto current = std::ranges::find(followers_, rank, &Follower::successor_rank);
-    const int suitability = current != followers_.end() ? get_suitability(*current) : 0;
-    const auto replacement = std::ranges::find_if(followers_, [&](const Follower& follower) {
-      return follower.successor_rank == 0 && get_suitability(follower) > suitability;
-    });
-    if (replacement == followers_.end()) continue;
+    auto best_suitability = current != followers_.end() ? get_suitability(*current) : kUnsuitable;
+    Follower* replacement = nullptr;
+    for (Follower& follower : followers_) {
+      if (follower.successor_rank != 0 && follower.successor_rank <= rank) continue;
+      const auto suitability = get_suitability(follower);
+      if (suitability <= best_suitability) continue;
+      best_suitability = suitability;
+      replacement = &follower;
+    }
+    if (replacement == nullptr) continue;
     if (current != followers_.end()) {
       current->successor_rank = 0;
       current->needs_message = true;
@@ -473,8 +485,8 @@ std::vector<NodeId> Leader::get_transfer_targets() const {
   }
   const Duration max_response_time = get_max_response_time();
   std::ranges::sort(candidates, std::greater(), [&](const Follower* follower) {
-    return std::tuple(is_fast_candidate(*follower, max_response_time), follower->match_index,
-                      follower->acknowledged_sequence, follower->node_id);
+    return std::tuple(is_fast_candidate(*follower, max_response_time), -follower->led_group_count,
+                      follower->match_index, follower->acknowledged_sequence, follower->node_id);
   });
   std::vector<NodeId> node_ids;
   node_ids.reserve(candidates.size());

@@ -38,6 +38,9 @@ class Leader {
   bool start_transfer(NodeId target_id);
 
   void set_saturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // Reports how many groups the node of a follower leads. Those with fewer are preferred as
+  // successors and as targets of transfers.
+  void set_led_group_count(NodeId node_id, uint32_t group_count);
   void handle_append_response(NodeId sender_id, const Message& response);
   // `requester_id` may be the leader itself; see get_confirmed_read().
   void add_read(NodeId requester_id, uint64_t read_id);
@@ -80,6 +83,7 @@ class Leader {
     bool is_eager = true;
     // From 1 for the successors, which are always eager.
     uint32_t successor_rank = 0;
+    int64_t led_group_count = 0;
     bool is_demoted = false;
     bool is_saturated = false;
     bool is_recovering = false;

@@ -10,6 +10,8 @@ constexpr int kMarginDivisor = 7;
 constexpr size_t kMaxOutstandingPings = 64;
 // An election takes this many round trips and syncs, so an earlier takeover cannot save time.
 constexpr int kElectionRoundCount = 3;
+// A leader that recovers between its stalls is replaced once they sum to this many stall limits.
+constexpr int kRecurringStallFactor = 2;
 // In entries per second.
 constexpr double kMinCommitRateRise = 40;
 // As a group nears its capacity, the leader's queues grow faster than those of its followers.
@@ -56,6 +58,7 @@ bool LeaderMonitor::record_round_trip(const Message& request) {
   const Duration excess = round_trip - 2 * peer_round_trip_.get_value(now);
   if (excess > get_margin(is_loaded_) || has_lasting_delay()) return false;
   timely_append_time_ = now;
+  current_late_duration_ = 0s;
   if (excess > get_margin(/*is_loaded=*/false)) return true;
   peak_round_trip_.record_delay(request.peak_round_trip_us() * 1us, now);
   typical_round_trip_.set_value(context_.timeouts.get_typical_round_trip(), now);
@@ -85,7 +88,7 @@ void LeaderMonitor::stop_monitoring() {
 void LeaderMonitor::cancel_takeover() {
   ping_times_.clear();
   next_ping_time_ = std::max(next_ping_time_, context_.now + get_ping_interval());
-  late_duration_ = 0s;
+  late_duration_ = current_late_duration_ = 0s;
   takeover_deadline_.reset();
 }
 
@@ -104,7 +107,7 @@ void LeaderMonitor::handle_response(NodeId sender_id, const Message& response) {
   if (send_time > now) return;
   if (sender_id == leader_id_) {
     for (; !ping_times_.empty() && ping_times_.front() <= send_time; ping_times_.pop_front()) {
-      late_duration_ = std::max<Duration>(late_duration_ - get_ping_interval() / 2, 0s);
+      add_late_duration(-get_ping_interval() / 2);
     }
     return;
   }
@@ -150,14 +153,22 @@ Duration LeaderMonitor::get_stall_limit() const {
       peak_round_trip_.get_value(now) * 5 / 4);
 }
 
-Duration LeaderMonitor::get_takeover_threshold() const {
-  return get_stall_limit() + (rank_ - 1) * get_ping_interval();
+bool LeaderMonitor::is_takeover_due() const {
+  if (current_late_duration_ == 0s) return false;
+  const Duration rank_delay = (rank_ - 1) * get_ping_interval();
+  return current_late_duration_ > get_stall_limit() + rank_delay ||
+         late_duration_ > kRecurringStallFactor * get_stall_limit() + rank_delay;
 }
 
 bool LeaderMonitor::has_quorum(absl::FunctionRef<bool(const PeerState&)> predicate) const {
   const auto peer_count =
       std::ranges::count_if(peers_, [&](const auto& item) { return predicate(item.second); });
   return 1 + peer_count >= get_quorum_size(context_.get_log().get_membership());
+}
+
+void LeaderMonitor::add_late_duration(Duration duration) {
+  late_duration_ = std::max<Duration>(late_duration_ + duration, 0s);
+  current_late_duration_ = std::max<Duration>(current_late_duration_ + duration, 0s);
 }
 
 void LeaderMonitor::ping_leader() {
@@ -192,7 +203,7 @@ void LeaderMonitor::evaluate_pings() {
     is_peer_round_open_ = false;
     for (; !ping_times_.empty() && ping_times_.front() + get_peer_ping_delay() <= peer_round_time_;
          ping_times_.pop_front()) {
-      late_duration_ += get_ping_interval();
+      add_late_duration(get_ping_interval());
     }
     const Duration sample = now - peer_round_time_;
     min_peer_round_trip_ = std::min(min_peer_round_trip_.value_or(sample), sample);
@@ -232,8 +243,7 @@ NodeId LeaderMonitor::advance() {
   evaluate_pings();
   if (context_.now >= window_end_time_) compare_min_round_trips();
   // A candidate with a slow disk would delay the election.
-  if (late_duration_ > 0s && late_duration_ > get_takeover_threshold() &&
-      context_.state.get_durable_index() >= required_durable_index_) {
+  if (is_takeover_due() && context_.state.get_durable_index() >= required_durable_index_) {
     takeover_deadline_ = context_.now + context_.timeouts.get_freeze_duration() / 2;
     start_peer_round(proto::RAFT_TAKEOVER);
     is_peer_round_open_ = false;

@@ -17,7 +17,8 @@ namespace quorumfs::raft {
 // It does not ping the leader while *timely* appends arrive, whose round trip is about that of the
 // other voters. Otherwise it pings the leader and, if that stays unanswered, the other voters. The
 // ping is *late* if a quorum answers before the leader does. So neither a slow network nor a slow
-// follower causes late pings. The sequence of a ping is its send time.
+// follower causes late pings. The sequence of a ping is its send time. A timely append shows that
+// the leader has recovered, so the late pings before it count only if its stalls keep recurring.
 class LeaderMonitor {
  public:
   explicit LeaderMonitor(Context& context) : context_(context) {}
@@ -61,10 +62,11 @@ class LeaderMonitor {
   Duration get_peer_ping_delay() const;
   // The longest stall for which an election is not worth its time, or which is common on all nodes.
   Duration get_stall_limit() const;
-  // The value of `late_duration_` that starts a takeover.
-  Duration get_takeover_threshold() const;
+  // True if the leader's current stall is too long, or its recent stalls are too frequent.
+  bool is_takeover_due() const;
   // True if this voter and the peers that satisfy `predicate` are a quorum.
   bool has_quorum(absl::FunctionRef<bool(const PeerState&)> predicate) const;
+  void add_late_duration(Duration duration);
   void ping_leader();
   void start_peer_round(proto::RaftMessageType type);
   void evaluate_pings();
@@ -102,6 +104,8 @@ class LeaderMonitor {
   TimePoint next_ping_time_;
   // A late ping adds one ping interval, and an answered one subtracts half of one.
   Duration late_duration_{0};
+  // The same since the last timely append.
+  Duration current_late_duration_{0};
   // The last index of the log when `late_duration_` was last 0.
   uint64_t required_durable_index_ = 0;
   // Set while the last round of the peers is a takeover request.

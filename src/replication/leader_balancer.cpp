@@ -50,7 +50,8 @@ void LeaderBalancer::record_request(GroupId group_id, uint64_t connection_id) {
 }
 
 void LeaderBalancer::record_peer_load(const proto::RaftBatch& batch) {
-  peer_costs_[batch.sender_id()] = compute_cost(batch.leader_count(), batch.leader_load());
+  peer_loads_[batch.sender_id()] = {batch.leader_count(),
+                                    compute_cost(batch.leader_count(), batch.leader_load())};
 }
 
 RaftReplica* LeaderBalancer::find_movable_replica(GroupId group_id) const {
@@ -154,6 +155,17 @@ void LeaderBalancer::update_request_rates() {
   publish_load();
 }
 
+void LeaderBalancer::update_led_group_counts() {
+  for (const auto& [group_id, replica] : replicas_.get_replicas()) {
+    if (replica->get_consensus().get_leader() == nullptr) continue;
+    raft::Consensus& consensus = replica->update_consensus();
+    for (const NodeId node_id : consensus.get_log().get_membership().voter_ids()) {
+      if (const auto load = peer_loads_.find(node_id); load != peer_loads_.end())
+        consensus.get_leader()->set_led_group_count(node_id, load->second.group_count);
+    }
+  }
+}
+
 void LeaderBalancer::publish_load() {
   double total_rate = 0;
   for (const auto& [group_id, replica] : replicas_.get_replicas()) {
@@ -199,6 +211,7 @@ void LeaderBalancer::hand_over_if_slow() {
 // Chooses the move that lowers the higher cost of its two nodes most.
 void LeaderBalancer::balance_leaders() {
   update_request_rates();
+  update_led_group_counts();
   if (is_in_maintenance(environment_.node_id)) return transfer_leaders_out_of_rack();
   hand_over_if_slow();
   if (!environment_.options.is_leader_balancing_enabled) return;
@@ -215,12 +228,12 @@ void LeaderBalancer::balance_leaders() {
     const double group_cost = compute_cost(1, load.requests_per_second);
     for (const NodeId node_id :
          replica->get_consensus().get_leader()->get_fast_transfer_targets()) {
-      const auto peer_cost = peer_costs_.find(node_id);
-      if (peer_cost == peer_costs_.end() || is_in_maintenance(node_id)) continue;
-      const double target_cost = peer_cost->second + group_cost;
+      const auto peer_load = peer_loads_.find(node_id);
+      if (peer_load == peer_loads_.end() || is_in_maintenance(node_id)) continue;
+      const double target_cost = peer_load->second.cost + group_cost;
       const double cost = std::max(target_cost, own_cost - group_cost);
       if (target_cost > max_target_cost || cost > lowest_cost ||
-          (cost == lowest_cost && peer_cost->second >= peer_costs_.at(target_id))) {
+          (cost == lowest_cost && peer_load->second.cost >= peer_loads_.at(target_id).cost)) {
         continue;
       }
       lowest_cost = cost;

@@ -39,11 +39,18 @@ class LeaderBalancer {
     double requests_per_second = 0;
   };
 
+  struct PeerLoad {
+    uint32_t group_count = 0;
+    // The result of compute_cost().
+    double cost = 0;
+  };
+
   // Returns null unless this node leads the group, and another leader could be faster.
   RaftReplica* find_movable_replica(GroupId group_id) const;
   bool is_in_maintenance(NodeId node_id) const;
   void transfer_leaders_out_of_rack();
   void update_request_rates();
+  void update_led_group_counts();
   void relieve_request_queue();
   bool is_slower_than_other_leaders();
   void hand_over_if_slow();
@@ -54,8 +61,8 @@ class LeaderBalancer {
   // Of all replicas. A follower counts commits, so that the rate of a group covers the same period
   // on its old and its new leader.
   absl::btree_map<GroupId, GroupLoad> group_loads_;
-  // The result of compute_cost() for the last report of each peer.
-  absl::flat_hash_map<NodeId, double> peer_costs_;
+  // From the last report of each peer.
+  absl::flat_hash_map<NodeId, PeerLoad> peer_loads_;
   SlowRouteDetector slow_route_detector_;
   // Of the requests to partitions.
   RateTrend request_trend_;

@@ -108,6 +108,50 @@ TEST_P(SlowLeaderTest, StarvedLeaderIsReplacedAlthoughItAnswersSomePingsInTime) 
   EXPECT_TRUE(group.wait_for_other_leader({leader_id}, 500ms));
 }
 
+// None of these stalls would cause a takeover by itself.
+TEST_P(SlowLeaderTest, LeaderThatRecoversFromAFewShortStallsKeepsItsTerm) {
+  for (const char* slowness : {"pause:20", "pause:23", "pause:26"}) {
+    SCOPED_TRACE(slowness);
+    LoadedGroup group(GetParam());
+    group.start_load();
+    const NodeId leader_id = group.find_leader();
+    for (int i = 0; i < 3; ++i) {
+      group.slow_down_node(leader_id, slowness);
+      group.simulator.run_for(get_value(parse_slowness(slowness)).delay + 8ms);
+    }
+    group.simulator.run_for(500ms);
+    EXPECT_EQ(group.find_leader(), leader_id);
+  }
+}
+
+TEST_P(SlowLeaderTest, LeaderWhoseShortStallsKeepRecurringIsReplaced) {
+  LoadedGroup group(GetParam());
+  group.start_load();
+  const NodeId leader_id = group.find_leader();
+  bool is_replaced = false;
+  for (int i = 0; i < 15 && !is_replaced; ++i) {
+    group.slow_down_node(leader_id, "pause:26");
+    is_replaced = group.wait_for_other_leader({leader_id}, 32ms);
+  }
+  EXPECT_TRUE(is_replaced);
+}
+
+// The one node that leads nothing takes over, so no transfer follows.
+TEST_P(SlowLeaderTest, SuccessorOfAPausedLeaderLeadsNoOtherGroup) {
+  constexpr int kGroupCount = kVoterCount - 1;
+  for (GroupId paused_group_id = 0; paused_group_id < 3; ++paused_group_id) {
+    ReplicatedCluster cluster(GetParam(), kGroupCount);
+    cluster.simulator.run_for(20s);
+    std::set<NodeId> leader_ids;
+    for (GroupId group_id = 0; group_id < kGroupCount; ++group_id)
+      leader_ids.insert(cluster.find_leader(group_id));
+    ASSERT_EQ(leader_ids.size(), kGroupCount);
+    cluster.get_host(cluster.find_leader(paused_group_id)).set_paused(true);
+    cluster.simulator.run_for(200ms);
+    EXPECT_FALSE(leader_ids.contains(cluster.find_leader(paused_group_id)));
+  }
+}
+
 TEST_P(SlowLeaderTest, SlowLeaderIsReplacedWhicheverFollowerIsSlowToo) {
   for (const char* slowness : {"net:40", "disk:1000"}) {
     for (int follower_index = 0; follower_index < kVoterCount - 1; ++follower_index) {
