@@ -61,7 +61,7 @@ BufferedGroupStore::SearchKey BufferedGroupStore::make_search_key(std::string_vi
 
 std::optional<std::string_view> BufferedGroupStore::get_view(std::string_view key) const {
   const SearchKey search_key = make_search_key(key);
-  for (const Changes* changes : {&changes_, &flushing_changes_}) {
+  for (const Changes* changes : {&changes_, flushing_changes_.get()}) {
     const auto found = changes->find(search_key);
     if (found != changes->end()) return found->change->value;
   }
@@ -85,7 +85,7 @@ void BufferedGroupStore::scan_interruptibly(std::string_view begin, std::string_
   const std::string stored_begin = encode_key(prefix_, begin);
   const std::string stored_end = end.empty() ? get_prefix_end(prefix_) : encode_key(prefix_, end);
   if (stored_begin >= stored_end) return;
-  ChangeCursor cursor(changes_, flushing_changes_, make_search_key(begin));
+  ChangeCursor cursor(changes_, *flushing_changes_, make_search_key(begin));
   bool is_running = true;
   const auto visit_changes_before = [&](std::string_view limit) {
     for (const auto* change = cursor.get_change();
@@ -164,27 +164,30 @@ uint64_t BufferedGroupStore::end_isolation() {
   return std::exchange(isolated_miss_count_, 0);
 }
 
-std::vector<KeyValueUpdate> BufferedGroupStore::begin_flush() {
-  QFS_CHECK(flushing_changes_.empty() && !is_reading_disk_);
-  flushing_changes_.swap(changes_);
+UpdateSource BufferedGroupStore::begin_flush() {
+  QFS_CHECK(flushing_changes_->empty() && !is_reading_disk_);
+  flushing_changes_ = std::make_shared<Changes>(std::exchange(changes_, {}));
   buffered_bytes_ = 0;
-  std::vector<KeyValueUpdate> updates;
-  updates.reserve(flushing_changes_.size() + 2);
-  for (const Slot& slot : flushing_changes_) {
-    const auto& [key, value, is_insertion] = *slot.change;
-    updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
-                            : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key});
-  }
-  return updates;
+  return [changes = flushing_changes_] {
+    std::vector<KeyValueUpdate> updates;
+    // One more for the descriptor.
+    updates.reserve(changes->size() + 1);
+    for (const Slot& slot : *changes) {
+      const auto& [key, value, is_insertion] = *slot.change;
+      updates.push_back(value ? KeyValueUpdate{KeyValueUpdate::Kind::kPut, key, *value}
+                              : KeyValueUpdate{KeyValueUpdate::Kind::kErase, key});
+    }
+    return updates;
+  };
 }
 
-void BufferedGroupStore::end_flush() {
+std::shared_ptr<const void> BufferedGroupStore::end_flush() {
   QFS_CHECK(!is_reading_disk_);
-  flushing_changes_.clear();
+  return std::exchange(flushing_changes_, std::make_shared<Changes>());
 }
 
 void BufferedGroupStore::reset(uint64_t data_id) {
-  QFS_CHECK(flushing_changes_.empty() && !is_reading_disk_);
+  QFS_CHECK(flushing_changes_->empty() && !is_reading_disk_);
   prefix_ = get_data_prefix(data_id);
   changes_.clear();
   buffered_bytes_ = 0;

@@ -34,10 +34,11 @@ class BufferedGroupStore final : public GroupStore {
 
   // Returns the approximate memory of the changes since begin_flush(). Thread-safe.
   uint64_t get_buffered_bytes() const { return buffered_bytes_.load(std::memory_order_relaxed); }
-  // Returns the buffered changes. Their views stay valid, on any thread, until end_flush().
-  std::vector<KeyValueUpdate> begin_flush();
-  // Reports that the key-value store has the result of begin_flush().
-  void end_flush();
+  // Returns the buffered changes, in constant time.
+  UpdateSource begin_flush();
+  // Reports that the key-value store has the result of begin_flush(). Returns the memory of those
+  // changes, which any thread may free.
+  std::shared_ptr<const void> end_flush();
   // Drops the buffered changes and switches to other records. Not during a flush.
   void reset(uint64_t data_id);
 
@@ -91,7 +92,8 @@ class BufferedGroupStore final : public GroupStore {
   bool is_reading_disk_ = false;
   std::string prefix_;
   Changes changes_;
-  Changes flushing_changes_;
+  // Never null.
+  std::shared_ptr<const Changes> flushing_changes_ = std::make_shared<Changes>();
   std::atomic<uint64_t> buffered_bytes_ = 0;
   bool is_isolated_ = false;
   uint64_t isolated_miss_count_ = 0;

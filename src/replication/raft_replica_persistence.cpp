@@ -58,14 +58,16 @@ Task<Result<void>> RaftReplica::write_descriptor_in_strand() {
   *applied.mutable_membership() = log.get_memberships_from(applied_index_).front();
   *descriptor_.mutable_raft_state() = consensus_.get_state().to_proto(
       std::min(applied_index_, log.find_suffix_start(kSavedLogBytes)));
-  const std::string descriptor_key = get_descriptor_key(get_group_id());
-  const std::string descriptor_value = descriptor_.SerializeAsString();
+  UpdateSource list_updates = [list_changes = store_.begin_flush(),
+                               key = get_descriptor_key(get_group_id()),
+                               value = descriptor_.SerializeAsString()] {
+    std::vector<KeyValueUpdate> updates = list_changes();
+    updates.push_back({.key = key, .value = value});
+    return updates;
+  };
   descriptor_.clear_raft_state();
-
-  std::vector<KeyValueUpdate> updates = store_.begin_flush();
-  updates.push_back({.key = descriptor_key, .value = descriptor_value});
-  QFS_CO_RETURN_IF_ERROR(co_await environment_.storage.write_updates(std::move(updates)));
-  store_.end_flush();
+  QFS_CO_RETURN_IF_ERROR(co_await environment_.storage.write_updates(std::move(list_updates)));
+  environment_.storage.free_on_worker(store_.end_flush());
   co_return Result<void>();
 }
 

@@ -252,10 +252,13 @@ Task<Result<void>> ReplicaStorage::run_ordered_write(std::function<Result<void>(
 
 Task<Result<void>> ReplicaStorage::write_updates(std::vector<KeyValueUpdate> updates) {
   Buffer bytes = copy_referenced_bytes(updates);
-  Task<Result<void>> write =
-      run_ordered_write([this, bytes = std::move(bytes), batch = std::move(updates)] {
-        return store_->write(batch);
-      });
+  co_return co_await write_updates(
+      UpdateSource([bytes = std::move(bytes), batch = std::move(updates)] { return batch; }));
+}
+
+Task<Result<void>> ReplicaStorage::write_updates(UpdateSource list_updates) {
+  Task<Result<void>> write = run_ordered_write(
+      [this, list_updates = std::move(list_updates)] { return store_->write(list_updates()); });
   co_return *co_await run_in_scope(store_calls_, std::move(write));
 }
 
@@ -271,6 +274,13 @@ Task<Result<void>> ReplicaStorage::write_encoded_records(uint64_t data_id,
 Task<Result<void>> ReplicaStorage::flush_store() {
   co_return *co_await run_in_scope(store_calls_,
                                    run_store_call([this] { return store_->flush(); }));
+}
+
+void ReplicaStorage::free_on_worker(std::shared_ptr<const void> memory) {
+  const auto free_memory = +[](Disk& disk, std::shared_ptr<const void> owner) -> Task<void> {
+    co_await disk.run([&] { return std::exchange(owner, nullptr) != nullptr; });
+  };
+  store_calls_.spawn(free_memory(disk_, std::move(memory)));
 }
 
 void ReplicaStorage::erase_data(uint64_t data_id, Duration delay) {

@@ -16,6 +16,9 @@
 
 namespace quorumfs {
 
+// Lists updates, on any thread. It owns the bytes that they refer to.
+using UpdateSource = std::function<std::vector<KeyValueUpdate>()>;
+
 std::string get_descriptor_key(GroupId group_id);
 // The keys of a state machine's records are this prefix followed by the state machine's key, which
 // is not empty. The prefix alone is the key of a CopyPosition.
@@ -66,12 +69,15 @@ class ReplicaStorage {
   Disk& get_disk() { return disk_; }
   // Held while a descriptor is built and written, so that descriptors are written in order.
   Task<std::optional<Semaphore::Permit>> lock_descriptors() { return descriptor_mutex_.acquire(); }
-  // These three run on a worker thread. They continue if the caller is cancelled, and writes are
+  // These four run on a worker thread. They continue if the caller is cancelled, and writes are
   // applied in the order of the calls.
   Task<Result<void>> write_updates(std::vector<KeyValueUpdate> updates);
+  Task<Result<void>> write_updates(UpdateSource list_updates);
   // `encoded_records` is a proto::KeyValueRecordList.
   Task<Result<void>> write_encoded_records(uint64_t data_id, std::string encoded_records);
   Task<Result<void>> flush_store();
+  // Starts to release `memory` on a worker thread.
+  void free_on_worker(std::shared_ptr<const void> memory);
   // Starts to erase records that no descriptor refers to. It is not durable; open() repeats it.
   void erase_data(uint64_t data_id, Duration delay = 0s);
 

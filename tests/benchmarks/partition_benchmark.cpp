@@ -223,14 +223,14 @@ class PartitionBenchmark {
   void flush_buffer() {
     const double start_seconds = get_thread_cpu_seconds();
     partition_->flush_to_store();
-    const std::vector<KeyValueUpdate> updates = store_.begin_flush();
+    const double write_start_seconds = get_thread_cpu_seconds();
+    const std::vector<KeyValueUpdate> updates = store_.begin_flush()();
     row_count_ += updates.size();
     for (const KeyValueUpdate& update : updates)
       row_bytes_ += update.key.size() + update.value.size();
-    const double write_start_seconds = get_thread_cpu_seconds();
     get_value(storage_.get_store().write(updates));
-    const double write_seconds = get_thread_cpu_seconds() - write_start_seconds;
     store_.end_flush();
+    const double write_seconds = get_thread_cpu_seconds() - write_start_seconds;
     worker_seconds_ += write_seconds;
     total_seconds_ += get_thread_cpu_seconds() - start_seconds - write_seconds;
   }

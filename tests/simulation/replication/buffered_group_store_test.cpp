@@ -28,11 +28,11 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
   for (const uint64_t data_id : {6, 8}) {
     BufferedGroupStore neighbour(storage, data_id);
     neighbour.put("", "neighbour");
-    ASSERT_TRUE(is_ok(storage.get_store().write(neighbour.begin_flush())));
+    ASSERT_TRUE(is_ok(storage.get_store().write(neighbour.begin_flush()())));
   }
   BufferedGroupStore store(storage, 7);
   MemoryGroupStore expected;
-  std::optional<std::vector<KeyValueUpdate>> flushing_updates;
+  UpdateSource flushing_updates;
   const auto draw_key = [&] {
     // Some keys differ only beyond the 24 bytes that the index compares first.
     std::string key(host.get_random_below(2) * 22, 'a');
@@ -53,7 +53,7 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
       store.erase(key);
       expected.erase(key);
     } else if (flushing_updates) {
-      ASSERT_TRUE(is_ok(storage.get_store().write(*std::exchange(flushing_updates, std::nullopt))));
+      ASSERT_TRUE(is_ok(storage.get_store().write(std::exchange(flushing_updates, nullptr)())));
       store.end_flush();
     } else {
       flushing_updates = store.begin_flush();
@@ -76,7 +76,7 @@ TEST(BufferedGroupStoreTest, InsertedAndErasedKeyIsNotFlushed) {
   store.put("key", "second");
   store.erase("key");
   EXPECT_EQ(store.get_buffered_bytes(), 0);
-  EXPECT_TRUE(store.begin_flush().empty());
+  EXPECT_TRUE(store.begin_flush()().empty());
 }
 
 TEST(BufferedGroupStoreTest, ReadErrorDuringIsolationReachesTheStorageAtItsEnd) {

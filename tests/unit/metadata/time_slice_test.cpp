@@ -50,7 +50,7 @@ class TimeSliceTest : public testing::Test {
     expected_indexes.erase(index);
   }
   void flush_buffer() {
-    get_value(storage.get_store().write(store.begin_flush()));
+    get_value(storage.get_store().write(store.begin_flush()()));
     store.end_flush();
   }
 
