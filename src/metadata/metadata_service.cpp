@@ -245,7 +245,9 @@ Task<Result<proto::Empty>> handle_clear_hints(Replica& replica, Partition& parti
 
 MetadataService::MetadataService(GroupClient& group_client, ClusterView& cluster_view,
                                  MetadataOptions options)
-    : context_(new ServiceContext{group_client, cluster_view, options}) {}
+    : context_(new ServiceContext{
+          group_client, cluster_view, options,
+          std::make_unique<AdmissionQueue>(group_client.get_rpc_client().get_runtime())}) {}
 
 MetadataService::~MetadataService() = default;
 

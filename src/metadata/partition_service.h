@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_view.h"
+#include "io/runtime/admission_queue.h"
 #include "metadata/access/volume_scope_filter.h"
 #include "metadata/mutation_handler.h"
 #include "metadata/options.h"
@@ -20,6 +21,8 @@ struct ServiceContext {
   GroupClient& group_client;
   ClusterView& cluster_view;
   MetadataOptions options;
+  // See wait_for_read_turn().
+  std::unique_ptr<AdmissionQueue> read_queue;
   std::unique_ptr<SessionRegistry> session_registry = std::make_unique<SessionRegistry>();
 };
 

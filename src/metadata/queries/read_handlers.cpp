@@ -9,6 +9,7 @@
 #include "metadata/queries/consistency_queries.h"
 #include "metadata/queries/partition_queries.h"
 #include "metadata/queries/query_registration.h"
+#include "metadata/queries/read_admission.h"
 #include "metadata/sessions/leased_read.h"
 #include "metadata/transactions/key_lock_waits.h"
 #include "protocol/metadata_methods.h"
@@ -21,16 +22,19 @@ constexpr Duration kMaxWaitTime = 30s;
 bool is_empty(const proto::ReadDirectoryResponse& page) { return page.entries().empty(); }
 bool is_empty(const proto::ScanInodesResponse& page) { return page.inodes().empty(); }
 
-// Runs `query` for one time slice after another, until its page has an element or is the last.
+// Runs `query` in one turn after another, until its page has an element or is the last.
 template <typename Request, typename Response>
-Task<Result<Response>> read_page(const Partition& partition, const Request& request,
+Task<Result<Response>> read_page(PartitionService& partition, GroupMethod<Request, Response> method,
+                                 const Request& request, const RequestContext& request_context,
                                  Result<Response> query(const PartitionTables&, const Request&,
                                                         TimeSlice&)) {
-  Runtime& runtime = Runtime::get_current();
-  for (TimeSlice time_slice(runtime);; time_slice.renew()) {
+  TimeSlice time_slice(partition.get_runtime());
+  while (true) {
+    QFS_CO_RETURN_IF_ERROR(
+        co_await wait_for_read_turn(partition, method.id, ReadWeight::kScan, request_context));
+    time_slice.renew();
     Result<Response> page = query(partition.get_tables(), request, time_slice);
     if (!page || !page->has_more() || !is_empty(*page)) co_return page;
-    co_await runtime.yield();
   }
 }
 
@@ -58,7 +62,8 @@ Task<Result<proto::GetAttributesResponse>> handle_get_attributes(
 Task<Result<proto::ReadExtentsResponse>> handle_read_extents(Replica& replica,
                                                              PartitionService& partition,
                                                              proto::ReadExtentsRequest request,
-                                                             Deadline deadline) {
+                                                             RequestContext request_context) {
+  const Deadline deadline = request_context.deadline;
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   if (request.queries_size() == 1) {
     const InodeId inode_id = request.queries(0).inode_id();
@@ -66,6 +71,8 @@ Task<Result<proto::ReadExtentsResponse>> handle_read_extents(Replica& replica,
         partition.get_runtime(), partition, inode_id, InodeAccess::kRead, deadline));
     QFS_CO_RETURN_IF_ERROR(co_await wait_for_lease_migration(partition, inode_id, deadline));
   }
+  QFS_CO_RETURN_IF_ERROR(co_await wait_for_read_turn(partition, kReadExtents.id,
+                                                     ReadWeight::kFileRead, request_context));
   const PartitionTables& tables = partition.get_tables();
   QFS_CO_ASSIGN_OR_RETURN(proto::ReadExtentsResponse response,
                           read_extents(tables, request, TimeSlice(Runtime::get_current())));
@@ -84,21 +91,23 @@ Task<Result<proto::ReadExtentsResponse>> handle_read_extents(Replica& replica,
 
 Task<Result<proto::ReadDirectoryResponse>> handle_read_directory(
     Replica& replica, PartitionService& partition, proto::ReadDirectoryRequest request,
-    Deadline deadline) {
+    RequestContext request_context) {
+  const Deadline deadline = request_context.deadline;
   QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
   QFS_CO_RETURN_IF_ERROR(co_await wait_for_locked_keys(
       partition.get_runtime(), partition,
       keys::make_entry_key(request.directory_id(), request.start_after_name()),
       get_prefix_end(keys::make_entry_key(request.directory_id())), deadline));
-  co_return co_await read_page(partition, request, &read_directory);
+  co_return co_await read_page(partition, kReadDirectory, request, request_context,
+                               &read_directory);
 }
 
 Task<Result<proto::ScanInodesResponse>> handle_scan_inodes(Replica& replica,
                                                            PartitionService& partition,
                                                            proto::ScanInodesRequest request,
-                                                           Deadline deadline) {
-  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(deadline));
-  co_return co_await read_page(partition, request, &scan_inodes);
+                                                           RequestContext request_context) {
+  QFS_CO_RETURN_IF_ERROR(co_await replica.wait_for_read_barrier(request_context.deadline));
+  co_return co_await read_page(partition, kScanInodes, request, request_context, &scan_inodes);
 }
 
 Task<Result<proto::TestFileLockResponse>> handle_test_file_lock(Replica& replica,
@@ -189,11 +198,11 @@ void register_leased_read(GroupHost& group_host, GroupMethod<Request, Response> 
 void register_read_handlers(GroupHost& group_host) {
   register_leased_read(group_host, kLookup, &handle_lookup);
   register_leased_read(group_host, kGetAttributes, &handle_get_attributes);
-  register_handler(group_host, kReadDirectory, &handle_read_directory);
-  register_handler(group_host, kScanInodes, &handle_scan_inodes);
+  group_host.register_handler<PartitionService>(kReadDirectory, &handle_read_directory);
+  group_host.register_handler<PartitionService>(kScanInodes, &handle_scan_inodes);
   register_handler(group_host, kTestFileLock, &handle_test_file_lock);
   register_handler(group_host, kRenewLocks, &handle_renew_locks);
-  register_handler(group_host, kReadExtents, &handle_read_extents);
+  group_host.register_handler<PartitionService>(kReadExtents, &handle_read_extents);
   register_query(group_host, kGetExtendedAttributes, &get_extended_attributes);
   register_query(group_host, kGetLiveRanges, &get_live_ranges);
   register_query(group_host, kScanReferences, &scan_reverse_index);
