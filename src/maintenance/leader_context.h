@@ -41,6 +41,11 @@ struct LeaderContext {
   Task<Result<void>> propose_updates(std::vector<proto::SegmentUpdate> updates) const;
   Task<Result<void>> propose_update(proto::SegmentUpdate update) const;
 
+  // Precedes a step of work that many tasks may reach at once, as after a shared answer. They share
+  // one flow, so they delay a client's request by one turn.
+  AdmissionQueue::TurnAwaiter wait_for_request_turn() const {
+    return runtime.get_request_queue().wait_for_turn(/*flow=*/{}, kNoDeadline);
+  }
   // Precedes each page of a scan. A new leader starts one scan per unverified node, while the
   // writes of its predecessor wait for their results. All scans share one time slice per iteration.
   AdmissionQueue::TurnAwaiter wait_for_scan_turn() const {

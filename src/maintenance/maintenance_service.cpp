@@ -43,6 +43,13 @@ struct PartitionMaintenance {
 }  // namespace
 
 struct MaintenanceService::State {
+  State(Runtime& runtime, Network& network, const proto::ConnectionHello& hello,
+        ClusterView& cluster_view, const MaintenanceOptions& maintenance_options)
+      : rpc_client(runtime, network, hello),
+        group_client(rpc_client, cluster_view),
+        view(cluster_view),
+        options(maintenance_options) {}
+
   Task<void> maintain_partition(Replica& replica) {
     auto* partition = dynamic_cast<Partition*>(&replica.get_state_machine());
     if (partition == nullptr) co_return;
@@ -84,17 +91,18 @@ struct MaintenanceService::State {
         });
   }
 
-  RpcClient& rpc_client;
-  GroupClient& group_client;
+  RpcClient rpc_client;
+  GroupClient group_client;
   ClusterView& view;
   MaintenanceOptions options;
   SharedMaintenance shared{rpc_client.get_runtime(), group_client, view};
   PartitionMaintenance::Registry partitions;
 };
 
-MaintenanceService::MaintenanceService(RpcClient& rpc_client, GroupClient& group_client,
+MaintenanceService::MaintenanceService(Runtime& runtime, Network& network,
+                                       const proto::ConnectionHello& hello,
                                        ClusterView& cluster_view, MaintenanceOptions options)
-    : state_(std::make_unique<State>(rpc_client, group_client, cluster_view, options)) {
+    : state_(std::make_unique<State>(runtime, network, hello, cluster_view, options)) {
   // A zero interval would make its loop spin.
   for (Duration* interval : {&state_->options.check_interval, &state_->options.reclamation_interval,
                              &state_->options.admission_debt_age, &state_->options.sweep_period}) {

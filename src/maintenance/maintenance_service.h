@@ -15,8 +15,9 @@ namespace quorumfs {
 // arguments must outlive it.
 class MaintenanceService {
  public:
-  MaintenanceService(RpcClient& rpc_client, GroupClient& group_client, ClusterView& cluster_view,
-                     MaintenanceOptions options);
+  // All its calls use connections of their own, on `network`, which start with `hello`.
+  MaintenanceService(Runtime& runtime, Network& network, const proto::ConnectionHello& hello,
+                     ClusterView& cluster_view, MaintenanceOptions options);
   ~MaintenanceService();
 
   // Registers the handlers and the leader task. Call it before GroupHost::start().

@@ -20,11 +20,6 @@ class RequestBudget {
     if (start_time > now) co_await runtime.sleep_until(start_time);
   }
 
-  // For work whose requests must not wait: it starts at get_available_time(), and then charges
-  // each.
-  TimePoint get_available_time(TimePoint now) { return tokens_.get_available_time(now); }
-  void charge_request(TimePoint now) { tokens_.reserve_tokens(now); }
-
  private:
   TokenBucket tokens_;
 };

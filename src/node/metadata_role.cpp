@@ -8,13 +8,14 @@
 namespace quorumfs {
 
 MetadataRole::MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server,
-                           GroupClient& group_client, ClusterView& view, NodeId node_id,
-                           const NodeOptions& options)
+                           GroupClient& group_client, Network& maintenance_network,
+                           ClusterView& view, NodeId node_id, const NodeOptions& options)
     : node_id_(node_id),
       clone_detector_(rpc_client, options.controller),
       controller_service_(rpc_client.get_runtime(), group_client, view, options.controller),
       metadata_service_(group_client, view, options.metadata),
-      maintenance_service_(rpc_client, group_client, view, options.maintenance),
+      maintenance_service_(rpc_client.get_runtime(), maintenance_network,
+                           make_node_hello(options.max_feature_version), view, options.maintenance),
       procedure_resumer_(rpc_client, group_client, view),
       host_(rpc_client.get_runtime(), disk, rpc_client, rpc_server, view, node_id,
             options.replication,

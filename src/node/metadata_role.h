@@ -16,7 +16,8 @@ class MetadataRole {
  public:
   // The arguments, except `options`, must outlive it. Call get_host().start() next.
   MetadataRole(Disk& disk, RpcClient& rpc_client, RpcServer& rpc_server, GroupClient& group_client,
-               ClusterView& view, NodeId node_id, const NodeOptions& options);
+               Network& maintenance_network, ClusterView& view, NodeId node_id,
+               const NodeOptions& options);
 
   GroupHost& get_host() { return host_; }
   CloneDetector& get_clone_detector() { return clone_detector_; }

@@ -83,8 +83,10 @@ Task<Result<void>> Node::start_roles() {
     // With replicas on two disks, a later start could not tell which are current.
     QFS_LOG_ERROR("running without replicas until all disks are mounted or replaced");
   } else if (options_.has_metadata_role) {
-    metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_, view_,
-                      get_node_id(), options_);
+    Network* maintenance_network = environment_.maintenance_network;
+    metadata_.emplace(get_metadata_disk(), rpc_client_, rpc_server_, group_client_,
+                      maintenance_network != nullptr ? *maintenance_network : environment_.network,
+                      view_, get_node_id(), options_);
     const Result<void> started = co_await metadata_->get_host().start();
     has_started_replicas_ = started.has_value();
     if (started) {

@@ -36,6 +36,9 @@ struct NodeEnvironment {
   std::function<void(Duration)> set_network_delay;
   // Optional. Called before metric values are reported.
   std::function<void()> update_process_metrics;
+  // Optional. Replaces `network` for the background work of partition leaders, which calls every
+  // storage node. Its handshakes and system calls should take no time of `runtime`.
+  Network* maintenance_network = nullptr;
 };
 
 // One node with all its roles. Destroying it is a crash.

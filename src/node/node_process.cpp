@@ -153,21 +153,30 @@ Result<void> run_node_process(const NodeConfig& config) {
   set_max_block_cache_bytes(config.get_block_cache_bytes());
 
   QFS_ASSIGN_OR_RETURN(const ClusterKey key, read_node_key(config));
+  const NetworkFactory create_network = [&](EventLoop& network_loop) {
+    return create_secure_network(network_loop, network_loop.get_network(), key, config.encrypt);
+  };
   const std::unique_ptr<Network> network = create_threaded_network(
-      loop, std::min(get_usable_core_count() - 1, kMaxNetworkThreadCount),
-      [&](EventLoop& network_loop) {
-        return create_secure_network(network_loop, network_loop.get_network(), key, config.encrypt);
-      },
+      loop, std::min(get_usable_core_count() - 1, kMaxNetworkThreadCount), create_network,
       ThreadedStreams::kBulk,
       [&loop, monitor = CpuLoadMonitor()]() mutable { return monitor.is_busy(loop.get_time()); });
+  const std::unique_ptr<Network> maintenance_network =
+      create_threaded_network(loop, /*thread_count=*/1, create_network, ThreadedStreams::kAll);
   DelayedNetwork delayed_network(loop, *network);
+  DelayedNetwork delayed_maintenance_network(loop, *maintenance_network);
 
   NodeEnvironment environment{
       .runtime = loop,
       .network = config.options.allow_fault_injection ? delayed_network : *network,
       .seed_addresses = config.seeds,
-      .set_network_delay = [&](Duration delay) { delayed_network.set_delay(delay); },
-      .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); }};
+      .set_network_delay =
+          [&](Duration delay) {
+            delayed_network.set_delay(delay);
+            delayed_maintenance_network.set_delay(delay);
+          },
+      .update_process_metrics = [&] { update_process_metrics(loop.get_metrics()); },
+      .maintenance_network = config.options.allow_fault_injection ? &delayed_maintenance_network
+                                                                  : maintenance_network.get()};
   const std::vector<std::string> directories = config.list_all_directories();
   const std::vector<Result<void>> probe_results =
       loop.run_task(probe_directories(loop, directories, signals.first));

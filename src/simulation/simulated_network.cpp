@@ -50,15 +50,19 @@ TimePoint enqueue_transmission(SimulatedHost& source, SimulatedHost& destination
                   destination.get_inbound_link().enqueue_operation(now, byte_count));
 }
 
-void consume_transfer_time(SimulatedHost& host, size_t byte_count) {
+void consume_time(SimulatedHost& host, Duration duration, bool is_threaded) {
+  is_threaded ? host.consume_thread_time(duration) : host.consume_processor_time(duration);
+}
+
+void consume_transfer_time(SimulatedHost& host, size_t byte_count, bool is_threaded = false) {
   const SimulatedHost::ProcessorCosts& costs = host.get_processor_costs();
-  host.consume_processor_time(costs.system_call + costs.kibibyte * byte_count / 1024);
+  consume_time(host, costs.system_call + costs.kibibyte * byte_count / 1024, is_threaded);
 }
 
 class SimulatedStream final : public Stream, private WorkItem {
  public:
-  SimulatedStream(SimulatedHost& host, SimulatedHost& remote_host)
-      : host_(host), remote_host_(remote_host) {}
+  SimulatedStream(SimulatedHost& host, SimulatedHost& remote_host, bool is_threaded)
+      : host_(host), remote_host_(remote_host), is_threaded_(is_threaded) {}
   ~SimulatedStream() override { disconnect_peer(); }
 
   void connect_peer(SimulatedStream& peer) {
@@ -77,7 +81,7 @@ class SimulatedStream final : public Stream, private WorkItem {
     host_.count_send();
     size_t byte_count = 0;
     for (const Buffer& buffer : buffers) byte_count += buffer.size();
-    consume_transfer_time(host_, byte_count);
+    consume_transfer_time(host_, byte_count, is_threaded_);
     if (peer_ == nullptr) return;
     const TimePoint arrival_time =
         enqueue_transmission(host_, remote_host_, byte_count, draw_latency(host_, remote_host_));
@@ -118,7 +122,9 @@ class SimulatedStream final : public Stream, private WorkItem {
   void deliver_input() {
     const TimePoint now = host_.get_time();
     size_t byte_count = 0;
-    const absl::Cleanup consume_time = [&] { consume_transfer_time(host_, byte_count); };
+    const absl::Cleanup charge_input = [&] {
+      consume_transfer_time(host_, byte_count, is_threaded_);
+    };
     while (receiver_ != nullptr && !input_.empty()) {
       const TimePoint arrival_time = input_.front().arrival_time;
       if (arrival_time > now) return host_.schedule_at(delivery_, arrival_time);
@@ -147,6 +153,7 @@ class SimulatedStream final : public Stream, private WorkItem {
 
   SimulatedHost& host_;
   SimulatedHost& remote_host_;
+  const bool is_threaded_;
   SimulatedStream* peer_ = nullptr;
   Receiver* receiver_ = nullptr;
   std::deque<Packet> input_;
@@ -311,7 +318,8 @@ class SimulatedNetwork::SimulatedDatagramSocket final : public DatagramSocket, p
   size_t input_bytes_ = 0;
 };
 
-Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string address) {
+Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect_stream(std::string address,
+                                                                       bool is_threaded) {
   Simulator& simulator = host_.get_simulator();
   SimulatedHost* remote_host = find_host(simulator, address);
   if (remote_host == nullptr) co_return make_error(ErrorCode::kNotSent, "host not found");
@@ -325,9 +333,10 @@ Task<Result<std::unique_ptr<Stream>>> SimulatedNetwork::connect(std::string addr
   const auto& listeners = static_cast<SimulatedNetwork&>(remote_host->get_network()).listeners_;
   const auto found = listeners.find(get_port(address));
   if (found == listeners.end()) co_return make_error(ErrorCode::kNotSent, "Connection refused");
-  host_.consume_processor_time(host_.get_processor_costs().handshake);
-  auto local_stream = std::make_unique<SimulatedStream>(host_, *remote_host);
-  auto remote_stream = std::make_unique<SimulatedStream>(*remote_host, host_);
+  consume_time(host_, host_.get_processor_costs().handshake, is_threaded);
+  auto local_stream = std::make_unique<SimulatedStream>(host_, *remote_host, is_threaded);
+  auto remote_stream =
+      std::make_unique<SimulatedStream>(*remote_host, host_, /*is_threaded=*/false);
   local_stream->connect_peer(*remote_stream);
   found->second->add_connection(std::move(remote_stream));
   co_return std::move(local_stream);

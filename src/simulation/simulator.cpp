@@ -20,6 +20,8 @@ SimulatedHost::~SimulatedHost() = default;
 
 Network& SimulatedHost::get_network() { return *network_; }
 
+Network& SimulatedHost::get_threaded_network() { return network_->get_threaded_network(); }
+
 SimulatedDisk& SimulatedHost::get_disk(int index) {
   std::unique_ptr<SimulatedDisk>& disk = disks_[index];
   if (!disk) disk = std::make_unique<SimulatedDisk>(*this);

@@ -36,6 +36,9 @@ class SimulatedHost final : public Runtime {
   const std::string& get_name() const { return name_; }
   Simulator& get_simulator() { return simulator_; }
   Network& get_network();
+  // Only connects. Its streams take the processor time of another core, like those of a
+  // NetworkWorker.
+  Network& get_threaded_network();
   // Created on first use. To simulate power loss, destroy the objects that run on this host and
   // call SimulatedDisk::lose_power().
   SimulatedDisk& get_disk(int index = 0);
@@ -63,6 +66,9 @@ class SimulatedHost final : public Runtime {
   ProcessorCosts& get_processor_costs() { return processor_costs_; }
   // Advances this host's clock ahead of the simulator's. It next runs once that has caught up.
   void consume_processor_time(Duration duration);
+  // The same for another core, which delays nothing.
+  void consume_thread_time(Duration duration) { processor_time_ += duration; }
+  // Of all cores.
   Duration get_processor_time() const { return processor_time_; }
 
   // Counts the calls of Stream::send(), each of which would be a system call.

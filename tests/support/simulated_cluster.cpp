@@ -57,6 +57,7 @@ Result<void> SimulatedCluster::start_node(int index, const std::set<int>& absent
     options.has_storage_role = !options.has_metadata_role;
   }
   NodeEnvironment environment{host, host.get_network(), {}, seed_addresses_};
+  environment.maintenance_network = &host.get_threaded_network();
   for (int i = 0; i < get_disk_count(); ++i) {
     const bool is_fast = i == options_.disks_per_node;
     if (is_fast && !options.has_storage_role) continue;

@@ -7,8 +7,6 @@
 namespace quorumfs {
 
 namespace {
-constexpr size_t kMaxBatchLength = 256;
-constexpr Duration kBatchDelay = 1ms;
 constexpr Duration kSlowLatency = 250ms;
 }  // namespace
 
@@ -20,18 +18,17 @@ proto::FragmentId make_fragment_id(SegmentId segment_id, uint32_t shard_index) {
 }
 
 FragmentProber::FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view,
-                               RequestBudget* budget, ConnectionPacer* pacer)
+                               ProbePacer* unsealed_pacer, ProbePacer* sealed_pacer)
     : rpc_client_(rpc_client),
       cluster_view_(cluster_view),
-      budget_(budget),
-      pacer_(pacer),
-      batcher_(rpc_client.get_runtime(), kMaxBatchLength, kBatchDelay,
+      unsealed_pacer_(unsealed_pacer),
+      sealed_pacer_(sealed_pacer),
+      batcher_(rpc_client.get_runtime(), ProbePacer::kMaxStepProbeCount, ProbePacer::kStepDuration,
                std::bind_front(&FragmentProber::fetch_ranges, this)) {}
 
 Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout,
                                                     bool is_index_only) {
   // All nodes are asked at the same time, or those asked first would seem to lack the later writes.
-  if (pacer_ != nullptr) co_await pacer_->admit_peers(list_up_peers(layout));
   const Deadline short_deadline = rpc_client_.get_runtime().get_time() + kSlowLatency;
   std::vector<FragmentState> fragments;
   std::vector<decltype(batcher_)::Future> futures;
@@ -54,19 +51,13 @@ Task<SegmentSnapshot> FragmentProber::probe_segment(proto::SegmentLayout layout,
   co_return SegmentSnapshot(std::move(fragments));
 }
 
-Task<SegmentSnapshot> FragmentProber::probe_record(const proto::SegmentRecord& record) {
-  return probe_segment(record.layout(),
-                       record.is_sealed() && record.layout().locations_size() == kShardCount);
-}
-
-std::vector<Peer> FragmentProber::list_up_peers(const proto::SegmentLayout& layout) const {
-  std::vector<Peer> peers;
-  for (const proto::FragmentLocation& location : layout.locations()) {
-    const proto::NodeRecord* node = cluster_view_.find_node(location.node_id());
-    if (node != nullptr && node->state() == proto::NODE_STATE_UP)
-      peers.push_back({node->address(), node->node_id()});
-  }
-  return peers;
+Task<SegmentSnapshot> FragmentProber::probe_record(const proto::SegmentRecord& record,
+                                                   bool checks_file_lengths) {
+  if (ProbePacer* pacer = record.is_sealed() ? sealed_pacer_ : unsealed_pacer_)
+    co_await pacer->wait_for_step(record.layout());
+  const bool is_index_only =
+      !checks_file_lengths && record.is_sealed() && record.layout().locations_size() == kShardCount;
+  co_return co_await probe_segment(record.layout(), is_index_only);
 }
 
 void FragmentProber::report_slow_node(NodeId node_id) {
@@ -90,7 +81,6 @@ Task<Result<FragmentProber::Answers>> FragmentProber::fetch_ranges(
   request.set_is_index_only(destination.is_index_only);
   request.mutable_fragments()->Add(fragments.begin(), fragments.end());
   const TimePoint start_time = rpc_client_.get_runtime().get_time();
-  if (budget_ != nullptr) budget_->charge_request(start_time);
   const auto response = co_await rpc_client_.call(
       *cluster_view_.find_peer(node_id), kGetDurableRanges, request, start_time + kProbeTimeout);
   if (has_error(response, ErrorCode::kTooLarge)) {

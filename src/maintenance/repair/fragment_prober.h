@@ -4,10 +4,9 @@
 
 #include "cluster/cluster_view.h"
 #include "common/circuit_breaker.h"
-#include "maintenance/connection_pacer.h"
+#include "maintenance/repair/probe_pacer.h"
 #include "maintenance/repair/segment_snapshot.h"
 #include "maintenance/request_batcher.h"
-#include "maintenance/request_budget.h"
 #include "proto/segments.pb.h"
 #include "proto/storage.pb.h"
 #include "rpc/rpc_client.h"
@@ -34,17 +33,17 @@ class FragmentProber {
   };
   using Answers = std::vector<Answer>;
 
-  // Each request is charged to `budget`, and probes of segments connect through `pacer`. Both may
-  // be null.
-  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view, RequestBudget* budget = nullptr,
-                 ConnectionPacer* pacer = nullptr);
+  // probe_record() waits for the pacer of the segment's state, unless that is null.
+  FragmentProber(RpcClient& rpc_client, ClusterView& cluster_view,
+                 ProbePacer* unsealed_pacer = nullptr, ProbePacer* sealed_pacer = nullptr);
 
   // Nodes that the cluster map does not call up are not asked. A node whose last request failed is
   // asked, but delays the result only briefly.
   Task<SegmentSnapshot> probe_segment(proto::SegmentLayout layout, bool is_index_only = false);
   // Like probe_segment(). The nodes check the files' lengths only if a seal may rely on the
-  // answers.
-  Task<SegmentSnapshot> probe_record(const proto::SegmentRecord& record);
+  // answers, or with `checks_file_lengths`.
+  Task<SegmentSnapshot> probe_record(const proto::SegmentRecord& record,
+                                     bool checks_file_lengths = false);
   // Asks one node. Errors: kNotSent if it is not up; those of the call.
   Task<Result<Answers>> fetch_ranges(Destination destination,
                                      std::vector<proto::FragmentId> fragments);
@@ -60,14 +59,13 @@ class FragmentProber {
     CircuitBreaker slowness_breaker{/*open_duration=*/30s};
   };
 
-  std::vector<Peer> list_up_peers(const proto::SegmentLayout& layout) const;
   Task<Result<Answers>> fetch_ranges_in_halves(Destination destination,
                                                std::vector<proto::FragmentId> fragments);
 
   RpcClient& rpc_client_;
   ClusterView& cluster_view_;
-  RequestBudget* budget_;
-  ConnectionPacer* pacer_;
+  ProbePacer* unsealed_pacer_;
+  ProbePacer* sealed_pacer_;
   absl::flat_hash_map<NodeId, NodeHistory> histories_;
   RequestBatcher<Destination, proto::FragmentId, Answer> batcher_;
 };

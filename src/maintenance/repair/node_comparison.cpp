@@ -1,7 +1,5 @@
 #include "maintenance/repair/node_comparison.h"
 
-#include "io/runtime/admission_queue.h"
-
 namespace quorumfs {
 namespace {
 
@@ -56,7 +54,7 @@ Task<Result<std::vector<SegmentId>>> NodeComparison::select_differing_segments(
     NodeId node_id, std::span<const SegmentId> segment_ids) {
   const auto permit = co_await request_slots_.acquire();
   co_await context_.shared.storage_budget.acquire_request();
-  co_await context_.runtime.get_request_queue().wait_for_turn(/*flow=*/{}, kNoDeadline);
+  co_await context_.wait_for_request_turn();
   std::vector<SegmentId> differing_ids;
   std::vector<proto::FragmentId> fragments;
   std::vector<RangeSet> sealed_ranges;

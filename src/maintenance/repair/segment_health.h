@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "common/ids.h"
@@ -10,6 +11,8 @@
 #include "proto/common.pb.h"
 
 namespace quorumfs {
+
+class ClusterView;
 
 // A shard index whose newest location lacks ranges or must be replaced.
 struct IncompleteFragment {
@@ -85,5 +88,8 @@ struct SegmentHealth {
   RangeSet undecided_ranges;
   RangeSet unreferenced_ranges;
 };
+
+// Returns why the segment is incomplete, as the predicate of a sentence.
+std::string describe_health(const SegmentHealth& health, const ClusterView& view);
 
 }  // namespace quorumfs

@@ -4,15 +4,13 @@
 #include <map>
 #include <set>
 
-#include "io/runtime/admission_queue.h"
-#include "maintenance/repair/backfill_waits.h"
-#include "maintenance/repair/damage_verifier.h"
-#include "maintenance/repair/rebuild_planner.h"
+#include "maintenance/repair/segment_checker.h"
 
 namespace quorumfs {
 
-// Checks the partition's pending segments, and others on request, until each is sealed and has 14
-// durable shards. Every check is a task of its own, so no segment waits for another.
+// Schedules checks of the partition's pending segments, and of others on request, until each is
+// sealed and has 14 durable shards. Every check is a task of its own, so no segment waits for
+// another.
 class SegmentMonitor {
  public:
   using CheckObserver = std::function<void(SegmentId)>;
@@ -74,10 +72,8 @@ class SegmentMonitor {
 
   TrackedSegment* track_segment(SegmentId segment_id);
   void handle_pending_segment(SegmentId segment_id, bool is_new);
-  // Returns the redundancy of `layout` if every node that is up holds everything.
-  CheckedRedundancy get_best_redundancy(const proto::SegmentLayout& layout) const;
   void schedule_check(SegmentId segment_id, TrackedSegment& segment, TimePoint due_time);
-  TimePoint get_next_tick(Duration delay) const;
+  TimePoint get_next_tick(SegmentId segment_id, Duration delay) const;
   void handle_job_completion(const RebuildJob& job, const Result<void>& result);
 
   Task<void> load_pending_segments();
@@ -88,28 +84,10 @@ class SegmentMonitor {
   Task<void> check_closed_segments();
   Task<void> start_wait(uint64_t wait_id, Task<std::set<SegmentId>> list_suspects);
 
-  AdmissionQueue::TurnAwaiter wait_for_turn();
   Task<void> run_check(SegmentId segment_id, CheckQueue& queue);
-  Task<Result<void>> discard_requested_blocks(SegmentId segment_id, SegmentHealth& health);
-  // Returns the delay until the next check, or nullopt if the segment needs none.
-  Task<std::optional<Duration>> check_segment(SegmentId segment_id, SegmentHealth& health);
-  Task<void> settle_referenced_ranges(const proto::SegmentRecord& record,
-                                      SegmentAssessment& assessment, SegmentHealth& health);
-  // `earlier_references`, if present, were read by this check before its probe.
-  Task<void> resolve_undecided_ranges(const proto::SegmentRecord& record, bool is_answer_needed,
-                                      const std::optional<SegmentReferences>& earlier_references,
-                                      SegmentAssessment& assessment, SegmentHealth& health);
-  Task<void> resolve_backup_ranges(const proto::SegmentRecord& record,
-                                   SegmentAssessment& assessment, SegmentHealth& health);
-  Task<void> seal_segment(const proto::SegmentRecord& record, const SegmentAssessment& assessment);
-  std::string describe_health(SegmentId segment_id) const;
 
   const LeaderContext& context_;
   EpochTracker& epochs_;
-  FragmentSweeper& sweeper_;
-  FragmentProber prober_;
-  // Tells whether a segment has a holder, from its record and its `are_fragments_deleted`.
-  RequestBatcher<int, std::pair<proto::SegmentRecord, bool>, bool> retention_batcher_;
   CheckObserver check_observer_;
   BackfillWaits waits_;
   std::map<SegmentId, TrackedSegment> segments_;
@@ -117,11 +95,9 @@ class SegmentMonitor {
   // Indexed by SegmentHealth::is_sealed.
   std::array<CheckQueue, 2> queues_;
   WaitQueue queues_changed_;
-  // Checks are due at multiples of the interval from here, so that they share requests.
+  // Checks are due at multiples of the interval from here, less the segment's phase.
   TimePoint tick_origin_;
-  RebuildScheduler scheduler_;
-  RebuildPlanner planner_;
-  DamageVerifier verifier_;
+  SegmentChecker checker_;
   TaskScope tasks_;
 };
 

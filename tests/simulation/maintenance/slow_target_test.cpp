@@ -29,8 +29,11 @@ class SlowTargetTest : public MaintenanceFixture {
     simulator_.run_for(time - simulator_.get_time());
     crash_nodes({kNodeIndex + 1, kNodeIndex + 2, kNodeIndex + 3, kNodeIndex + 4});
     cluster_->get_host(kNodeIndex).get_inbound_link().set_limits({});
-    cluster_->get_host(kNodeIndex).get_disk().get_queue().set_limits({});
-    simulator_.run_for(20s);
+    SimulatedResource& queue = cluster_->get_host(kNodeIndex).get_disk().get_queue();
+    const Duration backlog = queue.enqueue_operation(simulator_.get_time(), 0);
+    queue.set_limits({});
+    // Reads need this disk to be idle. Nine nodes cannot rebuild anything meanwhile.
+    simulator_.run_for(backlog + 20s);
     EXPECT_TRUE(are_files_intact());
   }
 };
