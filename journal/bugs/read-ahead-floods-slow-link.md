@@ -27,3 +27,5 @@ On real processes at 100 Mbit/s, the readers then received 24 Mbit/s and no erro
 **Tests.** `SlowReaderTest`, and `test_sequential_reads_succeed_at_100_megabits_per_second`.
 
 A model testing page writes later showed the failure at 50 Mbit/s, with 8 files of 4 MiB, also in 0.6.0. The comparison reads of `fsync` fail in the same way, and the stores are dropped with `EIO`. 90 Mbit/s passes. No fix was tried for that.
+
+**Closed** by [congestion control for reads](../decisions/read-congestion-control.md), which replaces the limit and the rules above. `SlowReaderTest` now passes at 10 Mbit/s, also with 8 files of 4 MiB.

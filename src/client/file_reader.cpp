@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "client/attribute_conversion.h"
+#include "client/data/read_deadline.h"
 #include "client/immutable/final_extent_cache.h"
 #include "common/stripe_geometry.h"
 #include "protocol/file_extent.h"
@@ -59,7 +60,6 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
           runtime.get_metrics().get_counter("client_read_bytes_total", "Bytes returned by reads")),
       batcher_(runtime, session),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
-      read_ahead_limit_(get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
       scope_(runtime) {}
 
@@ -72,10 +72,11 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   offset = std::min(offset, kMaxFileSize);
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
   const TimePoint start_time = runtime_.get_time();
-  const Deadline deadline = start_time + options_.operation_timeout;
+  ReadDeadline deadline(start_time, start_time + options_.operation_timeout);
   for (int restart_count = 0;; ++restart_count) {
     const bool may_use_old_extents = restart_count == 0 && final_extents_.has_file(handle);
-    Result<Buffer> data = co_await read_one_version(handle, range, deadline, extents, reads_ahead);
+    Result<Buffer> data =
+        co_await read_one_version(handle, range, deadline.get_time(), extents, reads_ahead);
     if (data) {
       latency_histogram_.Observe(to_seconds(runtime_.get_time() - start_time));
       read_bytes_counter_.Increment(static_cast<double>(data->size()));
@@ -86,8 +87,10 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
         !has_error(data, ErrorCode::kConflict)) {
       co_return data;
     }
+    // Only the first restart has more time, so that the read ends.
+    if (restart_count == 0) deadline.extend_from(data_path_.get_slow_read_progress_time());
     const TimePoint restart_time = runtime_.get_time() + restart_count * kRestartDelay;
-    if (restart_time >= deadline) {
+    if (restart_time >= deadline.get_time()) {
       co_return make_error(ErrorCode::kUnavailable, "read of inode {} restarted {} times: {}",
                            handle.inode_id, restart_count, data.error().message);
     }
@@ -148,7 +151,7 @@ Task<Result<Buffer>> FileReader::read_one_version(FileHandle handle, Range range
 
 void FileReader::start_read_ahead(FileHandle handle, const MappedRange& mapped,
                                   const RangeMapper& map_chunk) {
-  planner_.set_max_total_bytes(read_ahead_limit_.get_limit_bytes());
+  planner_.set_max_total_bytes(get_read_ahead_limit());
   const Range planned = planner_.plan_read_ahead(handle, mapped.range, mapped.file_size);
   for (Range chunk{planned.begin, planned.begin}; chunk.end < planned.end;) {
     const uint64_t boundary = (chunk.end / kReadAheadChunkBytes + 1) * kReadAheadChunkBytes;
@@ -173,7 +176,7 @@ void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
   if (extents.empty() || options_.max_read_ahead_bytes == 0) return;
   const uint64_t pending_bytes =
       get_read_ahead_budget(options_) - read_ahead_bytes_.get_available_units();
-  if (pending_bytes >= read_ahead_limit_.get_limit_bytes()) return;
+  if (pending_bytes >= get_read_ahead_limit()) return;
   const Range range{0, FileExtent::from_proto(extents.back()).get_end()};
   if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.end)) {
     scope_.spawn(
@@ -182,13 +185,13 @@ void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
 }
 
 Task<void> FileReader::fetch_extents(MappedRange mapped, Semaphore::Permit permit) {
-  const TimePoint start_time = runtime_.get_time();
-  const uint64_t initial_bytes = read_ahead_limit_.get_delivered_bytes();
-  const Result<Buffer> data = co_await data_path_.read_data(
-      std::move(mapped.extents), mapped.range.begin, mapped.range.get_length(),
-      start_time + options_.operation_timeout);
-  read_ahead_limit_.record_fetch(data ? data->size() : 0, initial_bytes,
-                                 runtime_.get_time() - start_time);
+  std::ignore = co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
+                                              mapped.range.get_length(),
+                                              runtime_.get_time() + options_.operation_timeout);
+}
+
+uint64_t FileReader::get_read_ahead_limit() const {
+  return std::min(get_read_ahead_budget(options_), data_path_.get_read_window_bytes());
 }
 
 }  // namespace quorumfs

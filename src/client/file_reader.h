@@ -4,7 +4,6 @@
 #include "client/data/data_path.h"
 #include "client/extent_query_batcher.h"
 #include "client/file_types.h"
-#include "client/read_ahead_limit.h"
 #include "client/read_ahead_planner.h"
 #include "protocol/file_extent.h"
 
@@ -45,6 +44,8 @@ class FileReader {
   Task<void> fetch_into_cache(FileHandle handle, Range range, RangeMapper map_chunk,
                               Semaphore::Permit permit);
   Task<void> fetch_extents(MappedRange mapped, Semaphore::Permit permit);
+  // Further read-ahead would only wait for the congestion window, and delay other reads there.
+  uint64_t get_read_ahead_limit() const;
 
   Runtime& runtime_;
   DataPath& data_path_;
@@ -54,7 +55,6 @@ class FileReader {
   prometheus::Counter& read_bytes_counter_;
   ExtentQueryBatcher batcher_;
   ReadAheadPlanner planner_;
-  ReadAheadLimit read_ahead_limit_;
   Semaphore read_ahead_bytes_;
   TaskScope scope_;
 };

@@ -22,6 +22,7 @@ namespace {
 bool is_allowed_with_volume_scope(uint16_t method_id) {
   switch (method_id) {
     case kAbort.id:
+    case kAcknowledgeReads.id:
     case kChangeSnapshots.id:
     case kCommit.id:
     case kCompareRoutes.id:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/time.h"
 #include "proto/storage.pb.h"
 #include "rpc/method.h"
 
@@ -15,8 +16,13 @@ inline constexpr Method<proto::WriteShardRequest, proto::Empty> kWriteShard{
     .queueing = Queueing::kBeforeReading,
     .allows_datagrams = true};
 inline constexpr size_t kMaxWriteShardMessageBytes = 32;
-inline constexpr Method<proto::ReadFragmentRequest, proto::Empty> kReadFragment{
+inline constexpr Method<proto::ReadFragmentRequest, proto::ReadFragmentResponse> kReadFragment{
     201, "read_fragment", Access::kClient, Queueing::kBeforeReading};
+// A busy node responds to a read with a ticket after at most this time.
+inline constexpr Duration kMaxReadQueueDuration = 1s;
+// Sent only to a node that has asked for it, which 0.7.0 never does.
+inline constexpr Method<proto::AcknowledgeReadsRequest, proto::Empty> kAcknowledgeReads{
+    220, "acknowledge_reads", Access::kClient, Queueing::kBeforeReading};
 inline constexpr Method<proto::GetDurableRangesRequest, proto::GetDurableRangesResponse>
     kGetDurableRanges{202, "get_durable_ranges", Access::kClient};
 inline constexpr Method<proto::RebuildFragmentRequest, proto::Empty> kRebuildFragment{

@@ -67,6 +67,8 @@ class FrameParser {
   // Calls `handler` for each frame that `bytes` completes. After an error the parser is unusable.
   // Errors: kProtocolError, kUnsupportedVersion.
   Result<void> parse_bytes(std::string_view bytes, const std::function<void(Frame)>& handler);
+  // Of the frame that is still incomplete.
+  size_t get_received_body_bytes() const { return received_body_bytes_; }
 
  private:
   FrameHeader header_;

@@ -22,6 +22,11 @@ size_t FrameConnection::get_queued_bytes() const {
   return output_bytes_ + (stream_ ? stream_->get_queued_bytes() : 0);
 }
 
+size_t FrameConnection::get_partial_frame_bytes() const {
+  return decoder_partial_bytes_ ? decoder_partial_bytes_->load(std::memory_order_relaxed)
+                                : parser_.get_received_body_bytes();
+}
+
 void FrameConnection::close(const Error& cause) {
   if (std::exchange(is_closed_, true)) return;
   output_.clear();
@@ -37,11 +42,13 @@ void FrameConnection::handle_bytes(std::string_view bytes) {
 
 // The decoder takes the parser over, because it may outlive this connection.
 Stream::InputDecoder FrameConnection::create_input_decoder() {
-  return [this, parser = std::exchange(parser_, {}),
+  decoder_partial_bytes_ = std::make_shared<std::atomic<size_t>>(0);
+  return [this, parser = std::exchange(parser_, {}), partial_bytes = decoder_partial_bytes_,
           result = Result<void>()](std::string_view bytes) mutable -> std::function<void()> {
     if (!result) return nullptr;
     std::vector<Frame> frames;
     result = parser.parse_bytes(bytes, [&](Frame frame) { frames.push_back(std::move(frame)); });
+    partial_bytes->store(parser.get_received_body_bytes(), std::memory_order_relaxed);
     if (result && frames.empty()) return nullptr;
     return [this, frames = std::move(frames), result] {
       for (const Frame& frame : frames) handle_frame(frame);

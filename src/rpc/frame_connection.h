@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -29,6 +30,8 @@ class FrameConnection final : private Stream::Receiver {
 
   void send_frame(const FrameHeader& header, std::string_view message, Buffer payload);
   size_t get_queued_bytes() const;
+  // Returns how much has arrived of a frame that is still incomplete, or 0.
+  size_t get_partial_frame_bytes() const;
 
   // Calls the close handler, once. No frame is sent or received afterwards.
   void close(const Error& cause);
@@ -46,6 +49,8 @@ class FrameConnection final : private Stream::Receiver {
   FrameHandler frame_handler_;
   CloseHandler close_handler_;
   FrameParser parser_;
+  // Set once an input decoder has taken over `parser_`.
+  std::shared_ptr<std::atomic<size_t>> decoder_partial_bytes_;
   std::vector<Buffer> output_;
   size_t output_bytes_ = 0;
   bool is_closed_ = false;

@@ -91,6 +91,10 @@ class RpcClient::Channel {
 
   TimePoint get_last_response_time() const { return age_report_time_; }
 
+  size_t get_partial_frame_bytes() const {
+    return has_connection() ? connection_->get_partial_frame_bytes() : 0;
+  }
+
   bool can_send_datagram(size_t body_length) const {
     return datagrams_ && datagrams_->has_capacity(sizeof(FrameHeader) + body_length);
   }
@@ -351,6 +355,11 @@ TimePoint RpcClient::get_last_response_time() const {
       response_time = std::max(response_time, channel->get_last_response_time());
   }
   return response_time;
+}
+
+size_t RpcClient::get_partial_frame_bytes(const Peer& peer, Lane lane) const {
+  const Channel* channel = find_channel(peer, lane);
+  return channel != nullptr ? channel->get_partial_frame_bytes() : 0;
 }
 
 // No method has the id 0, so the peer responds with an error at once.

@@ -72,6 +72,8 @@ class RpcClient {
   TimePoint get_last_response_time(const Peer& peer, Lane lane) const;
   // The same over all connections.
   TimePoint get_last_response_time() const;
+  // Returns how much has arrived of a frame that is still incomplete, or 0.
+  size_t get_partial_frame_bytes(const Peer& peer, Lane lane) const;
   // Returns whether `peer` has answered a datagram by `deadline`. That needs no connection or disk.
   Task<bool> send_ping(Peer peer, Deadline deadline);
   // Restarts the connection attempts. Closes the connections that were used after their last

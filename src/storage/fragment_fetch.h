@@ -13,9 +13,9 @@ inline constexpr Duration kFragmentFetchTimeout = 10s;
 
 // Calls `method` of another storage node, for at most kFragmentFetchTimeout.
 // Errors: those of the call; kProtocolError unless the payload has `expected_length` bytes.
-template <typename Request>
+template <typename Request, typename Response>
 Task<Result<Buffer>> fetch_fragment_payload(RpcClient& client, ClusterView& view, NodeId node_id,
-                                            Method<Request, proto::Empty> method, Request request,
+                                            Method<Request, Response> method, Request request,
                                             size_t expected_length, Deadline deadline) {
   const std::optional<Peer> peer = view.find_peer(node_id);
   if (!peer) {
@@ -23,9 +23,8 @@ Task<Result<Buffer>> fetch_fragment_payload(RpcClient& client, ClusterView& view
     co_return make_error(ErrorCode::kNotSent, "node {:016x} is not in the cluster map", node_id);
   }
   deadline = std::min(deadline, client.get_runtime().get_time() + kFragmentFetchTimeout);
-  QFS_CO_ASSIGN_OR_RETURN(
-      Envelope<proto::Empty> response,
-      co_await client.call_with_payload(*peer, method, request, {}, deadline, Lane::kBulk));
+  QFS_CO_ASSIGN_OR_RETURN(auto response, co_await client.call_with_payload(
+                                             *peer, method, request, {}, deadline, Lane::kBulk));
   if (response.payload.size() != expected_length) {
     co_return make_error(ErrorCode::kProtocolError, "node {:016x} returned {} bytes, expected {}",
                          node_id, response.payload.size(), expected_length);

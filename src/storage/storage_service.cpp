@@ -10,6 +10,7 @@
 #include "storage/disk_set.h"
 #include "storage/duplicate_remover.h"
 #include "storage/fragment_mover.h"
+#include "storage/read_scheduler.h"
 #include "storage/rebuilder.h"
 #include "storage/scrubber.h"
 
@@ -117,6 +118,7 @@ class DiskStorageService final : public StorageService {
   void start(RpcServer& server) {
     register_method(server, kWriteShard, &DiskStorageService::handle_write);
     register_method(server, kReadFragment, &DiskStorageService::handle_read);
+    read_scheduler_.register_acknowledgement_handler(server);
     register_method(server, kGetDurableRanges, &DiskStorageService::handle_get_durable_ranges);
     register_method(server, kRebuildFragment, &DiskStorageService::handle_rebuild);
     register_method(server, kDeleteFragments, &DiskStorageService::handle_delete);
@@ -275,15 +277,16 @@ class DiskStorageService final : public StorageService {
     co_return result.map([] { return proto::Empty(); });
   }
 
-  Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request,
-                                                   RequestContext context) {
+  Task<Result<ReadScheduler::Response>> handle_read(proto::ReadFragmentRequest request,
+                                                    RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
-    QFS_CO_ASSIGN_OR_RETURN(
-        Buffer bytes,
-        co_await read_ranges(key, std::move(ranges), CacheMode::kUsePageCache, context.deadline));
-    read_bytes_counter_.Increment(static_cast<double>(bytes.size()));
-    co_return Envelope<proto::Empty>{{}, std::move(bytes)};
+    const uint64_t length = ranges.get_total_length();
+    auto response = co_await read_scheduler_.serve_read(
+        request, context.connection_id, length,
+        read_ranges(key, std::move(ranges), CacheMode::kUsePageCache, context.deadline));
+    if (response) read_bytes_counter_.Increment(static_cast<double>(response->payload.size()));
+    co_return response;
   }
 
   Task<Result<Envelope<proto::Empty>>> handle_get_block_digests(
@@ -496,6 +499,7 @@ class DiskStorageService final : public StorageService {
   DiskSet disks_;
   Rebuilder rebuilder_;
   std::optional<FragmentMover> mover_;
+  ReadScheduler read_scheduler_{runtime_};
   prometheus::Counter& write_counter_;
   prometheus::Counter& failed_write_counter_;
   prometheus::Counter& read_bytes_counter_;

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace quorumfs {
 
@@ -10,6 +11,7 @@ BatchDecoder::BatchDecoder(ComputePool& compute_pool, std::span<const StripeSlic
                            char* output)
     : compute_pool_(compute_pool), segment_id_(slices.front().segment_id) {
   for (const StripeSlice& slice : slices) {
+    data_length_ += slice.data_range.get_length();
     char* position = output + slice.output_offset;
     for (const CellRun& run :
          locate_cells(slice.fragment_offset, slice.stripe_length, slice.data_range)) {
@@ -62,15 +64,26 @@ Task<bool> BatchDecoder::add_shard(int shard_index, const RangeSet& ranges,
   co_return !is_shard_pending(shard_index);
 }
 
-Task<bool> BatchDecoder::decode_from(std::span<const ShardView> sources) {
+bool BatchDecoder::is_shard_decodable(int shard_index, const RangeSet& ranges) const {
+  return is_shard_pending(shard_index) &&
+         direct_ranges_[shard_index].get_difference(ranges).empty();
+}
+
+bool BatchDecoder::can_decode_from(const RangeSet& ranges) const {
+  return std::ranges::any_of(std::views::iota(0, kDataShardCount), [&](int shard_index) {
+    return is_shard_decodable(shard_index, ranges);
+  });
+}
+
+Task<bool> BatchDecoder::decode_from(const RangeSet& ranges, std::span<const ShardView> sources) {
   for (int shard_index = 0; shard_index < kDataShardCount; ++shard_index) {
-    if (!is_shard_pending(shard_index)) continue;
+    if (!is_shard_decodable(shard_index, ranges)) continue;
     Buffer shard;
-    co_await compute_pool_.run_computation(kDataShardCount * all_ranges_.get_total_length(),
+    co_await compute_pool_.run_computation(kDataShardCount * ranges.get_total_length(),
                                            [&] { shard = rebuild_shard(sources, shard_index); });
-    co_await add_shard(shard_index, all_ranges_, shard.get_view());
+    co_await add_shard(shard_index, ranges, shard.get_view());
   }
-  co_return is_complete();
+  co_return !can_decode_from(ranges);
 }
 
 }  // namespace quorumfs

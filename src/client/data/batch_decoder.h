@@ -22,8 +22,10 @@ class BatchDecoder {
 
   // The ranges of a shard's fragment that hold the slices; empty for a parity shard.
   const RangeSet& get_direct_ranges(int shard_index) const { return direct_ranges_[shard_index]; }
-  // The union of the direct ranges. Decoding needs them from any 10 fragments.
+  // The union of the direct ranges.
   const RangeSet& get_all_ranges() const { return all_ranges_; }
+  // Of all slices.
+  uint64_t get_data_length() const { return data_length_; }
 
   bool is_shard_pending(int shard_index) const { return !pending_parts_[shard_index].empty(); }
   bool is_complete() const;
@@ -31,8 +33,11 @@ class BatchDecoder {
   // `bytes` is the concatenation of `ranges` of the shard's fragment, a superset of its direct
   // ranges. Returns false if a checksum does not match.
   Task<bool> add_shard(int shard_index, const RangeSet& ranges, std::string_view bytes);
-  // Rebuilds the pending shards from 10 `sources` of get_all_ranges(). Returns is_complete().
-  Task<bool> decode_from(std::span<const ShardView> sources);
+  // Returns true if `ranges` cover the direct ranges of a pending shard.
+  bool can_decode_from(const RangeSet& ranges) const;
+  // Rebuilds those shards from 10 `sources` of `ranges`. Returns false if a checksum does not
+  // match.
+  Task<bool> decode_from(const RangeSet& ranges, std::span<const ShardView> sources);
 
  private:
   struct Part {
@@ -40,6 +45,7 @@ class BatchDecoder {
     char* output;
   };
 
+  bool is_shard_decodable(int shard_index, const RangeSet& ranges) const;
   // Copies the pending parts that pass their checksums, and returns the others.
   std::vector<Part> extract_parts(int shard_index, const RangeSet& ranges,
                                   std::string_view bytes) const;
@@ -52,6 +58,7 @@ class BatchDecoder {
   std::array<std::vector<Part>, kShardCount> pending_parts_;
   std::array<RangeSet, kShardCount> direct_ranges_;
   RangeSet all_ranges_;
+  uint64_t data_length_ = 0;
 };
 
 }  // namespace quorumfs

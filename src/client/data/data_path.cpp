@@ -51,7 +51,7 @@ struct DataPath::Components {
 
   SegmentReader reader{context, health, layouts};
   ReadCoalescer coalescer{context, reader};
-  ReadCache cache{context, coalescer};
+  ReadCache cache{context, coalescer, reader.get_window()};
 };
 
 Task<Result<proto::Extent>> DataPath::Components::write_stripe(Buffer data, Deadline deadline,
@@ -150,13 +150,24 @@ Task<Result<Buffer>> DataPath::read_data(std::vector<proto::Extent> extents, uin
                          file_offset, kMaxWriteLength);
   }
   QFS_CO_ASSIGN_OR_RETURN(auto slices, plan_read(extents, {file_offset, file_offset + length}));
+  Runtime& runtime = components_->context.runtime;
   Result<Buffer> data = co_await components_->cache.read_slices(
-      std::move(slices), length, mode != ReadMode::kUncached, deadline);
+      std::move(slices), length, mode != ReadMode::kUncached, {runtime.get_time(), deadline});
   if (has_error(data, ErrorCode::kRangeMissing)) {
-    data.error().code =
-        mode == ReadMode::kOldExtents ? ErrorCode::kSegmentReclaimed : ErrorCode::kUnavailable;
+    // The blocks of overwritten extents are kept only for as long as a usual read takes.
+    const bool has_old_extents = mode == ReadMode::kOldExtents ||
+                                 (mode == ReadMode::kCached && runtime.get_time() > deadline);
+    data.error().code = has_old_extents ? ErrorCode::kSegmentReclaimed : ErrorCode::kUnavailable;
   }
   co_return data;
+}
+
+uint64_t DataPath::get_read_window_bytes() const {
+  return components_->reader.get_window().get_limit_bytes();
+}
+
+TimePoint DataPath::get_slow_read_progress_time() const {
+  return components_->reader.get_window().get_slow_progress_time();
 }
 
 Task<bool> DataPath::wait_for_late_shards(Deadline deadline) {

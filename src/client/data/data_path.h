@@ -61,12 +61,18 @@ class DataPath {
 
   // Returns the `length` bytes of a file at `file_offset`, verified end to end. `extents` must not
   // overlap; they may reach beyond the range, and bytes that none covers are zeros. `length` is at
-  // most kMaxWriteLength. To read ahead, read with kCached and drop the result.
+  // most kMaxWriteLength. To read ahead, read with kCached and drop the result. While nodes or the
+  // link are busy but answering, the time until `deadline` starts again (see ReadDeadline).
   // Errors: kSegmentReclaimed (fetch the extents again and restart the whole read);
   // kUnavailable; kCorruption; kInvalidArgument for a malformed extent.
   Task<Result<Buffer>> read_data(std::vector<proto::Extent> extents, uint64_t file_offset,
                                  uint64_t length, Deadline deadline,
                                  ReadMode mode = ReadMode::kCached);
+
+  // Returns how many bytes of large reads the congestion window admits at once.
+  uint64_t get_read_window_bytes() const;
+  // Returns when a read last made progress after a long wait.
+  TimePoint get_slow_read_progress_time() const;
 
   // Waits until every shard of the finished writes is delivered or given up. Call it before a
   // process exits, to spare backfill the work. Returns false if `deadline` passed first.

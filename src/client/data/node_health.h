@@ -32,6 +32,10 @@ struct NodeHealth {
   uint64_t late_bytes = 0;
   // Per Lane.
   std::array<TimePoint, kLaneCount> last_response_times{};
+  // Per Lane: the highest send time of a read request that has returned data.
+  std::array<TimePoint, kLaneCount> answered_read_times{};
+  // Until then it counts as busy, because it has deferred a read.
+  TimePoint read_busy_end_time;
   Duration last_shard_latency{0};
   // When the latest probe that passed through one of the node's journals was sent.
   TimePoint successful_probe_start_time;

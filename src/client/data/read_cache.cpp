@@ -20,8 +20,9 @@ StripeSlice split_prefix(StripeSlice& slice, uint64_t length) {
 
 }  // namespace
 
-ReadCache::ReadCache(DataPathContext& context, ReadCoalescer& reader)
+ReadCache::ReadCache(DataPathContext& context, ReadCoalescer& reader, const ReadWindow& window)
     : reader_(reader),
+      window_(window),
       capacity_bytes_(context.options.read_cache_bytes),
       hit_bytes_counter_(context.runtime.get_metrics().get_counter(
           "client_cache_hit_bytes_total", "Bytes that reads found in the client's cache")),
@@ -29,7 +30,7 @@ ReadCache::ReadCache(DataPathContext& context, ReadCoalescer& reader)
           "client_fetched_bytes_total", "Bytes of file data that reads requested from nodes")) {}
 
 Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uint64_t length,
-                                            bool may_insert, Deadline deadline) {
+                                            bool may_insert, ReadDeadline deadline) {
   std::vector<Hit> hits;
   std::vector<StripeSlice> misses;
   for (const StripeSlice& slice : slices) look_up_slice(slice, hits, misses);
@@ -54,7 +55,8 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
   std::vector<StripeSlice> failed_hits;
   for (const Hit& hit : hits) {
     Block& block = *hit.block;
-    if (block.state == Block::State::kPending) co_await block.state_changed.wait(deadline);
+    if (block.state == Block::State::kPending)
+      co_await window_.wait_for_event(block.fetch_ended, deadline);
     if (block.state != Block::State::kReady) {
       failed_hits.push_back(hit.slice);
       continue;
@@ -67,6 +69,7 @@ Task<Result<Buffer>> ReadCache::read_slices(std::vector<StripeSlice> slices, uin
   }
   if (!failed_hits.empty()) {
     if (is_one_slice) allocate_output();
+    deadline.extend_from(window_.get_slow_progress_time());
     QFS_CO_RETURN_IF_ERROR(
         co_await reader_.read_slices(std::move(failed_hits), output.get_mutable_data(), deadline));
   }
@@ -109,7 +112,7 @@ void ReadCache::look_up_slice(StripeSlice slice, std::vector<Hit>& hits,
 }
 
 Task<Result<void>> ReadCache::fetch_and_insert(std::vector<StripeSlice> misses, Buffer output,
-                                               Deadline deadline) {
+                                               ReadDeadline deadline) {
   const auto block = std::make_shared<Block>();
   block->bytes = output;
   for (const StripeSlice& miss : misses) {
@@ -125,7 +128,7 @@ Task<Result<void>> ReadCache::fetch_and_insert(std::vector<StripeSlice> misses, 
       block->state = Block::State::kFailed;
       remove_entries(*block);
     }
-    block->state_changed.notify_all();
+    block->fetch_ended.set();
   };
   QFS_CO_RETURN_IF_ERROR(
       co_await reader_.read_slices(std::move(misses), output.get_mutable_data(), deadline));

@@ -15,12 +15,12 @@ namespace quorumfs {
 // read waits for bytes that another is fetching, so it gains from an unfinished read-ahead.
 class ReadCache {
  public:
-  ReadCache(DataPathContext& context, ReadCoalescer& reader);
+  ReadCache(DataPathContext& context, ReadCoalescer& reader, const ReadWindow& window);
 
   // Returns `length` bytes: `slices`, which are in output order, and zeros between them. With
   // `may_insert` false, fetched bytes are not kept. Errors: those of ReadCoalescer.
   Task<Result<Buffer>> read_slices(std::vector<StripeSlice> slices, uint64_t length,
-                                   bool may_insert, Deadline deadline);
+                                   bool may_insert, ReadDeadline deadline);
 
  private:
   // Segment, fragment offset of the stripe, and the end of the entry's range in the stripe's data.
@@ -33,7 +33,7 @@ class ReadCache {
     State state = State::kPending;
     Buffer bytes;
     std::vector<Key> keys;
-    WaitQueue state_changed;
+    Event fetch_ended;
   };
   struct Entry {
     std::shared_ptr<Block> block;
@@ -50,11 +50,12 @@ class ReadCache {
   static bool is_one_block_range(const std::vector<Hit>& hits, uint64_t length);
   void look_up_slice(StripeSlice slice, std::vector<Hit>& hits, std::vector<StripeSlice>& misses);
   Task<Result<void>> fetch_and_insert(std::vector<StripeSlice> misses, Buffer output,
-                                      Deadline deadline);
+                                      ReadDeadline deadline);
   void remove_entries(Block& block);
   static uint64_t get_block_cost(const Block& block);
 
   ReadCoalescer& reader_;
+  const ReadWindow& window_;
   const uint64_t capacity_bytes_;
   uint64_t used_bytes_ = 0;
   // Least recently used first.

@@ -12,7 +12,7 @@ constexpr Duration kMergedReadTimeout = 1s;
 }  // namespace
 
 Task<Result<void>> ReadCoalescer::read_slices(std::vector<StripeSlice> slices, char* output,
-                                              Deadline deadline) {
+                                              ReadDeadline deadline) {
   const SegmentId segment_id = slices.front().segment_id;
   uint64_t length = 0;
   bool has_one_segment = true;
@@ -40,11 +40,12 @@ Task<Result<void>> ReadCoalescer::read_slices(std::vector<StripeSlice> slices, c
   ++read->part_count;
   const TimePoint now = context_.runtime.get_time();
   read->deadline =
-      std::min(read->deadline, now + std::min(kMergedReadTimeout, (deadline - now) / 2));
+      std::min(read->deadline, now + std::min(kMergedReadTimeout, (deadline.get_time() - now) / 2));
   context_.runtime.schedule_when_idle(start_callback_);
 
   co_await read->finished.wait();
   if (read->output.empty()) {
+    deadline.extend_from(reader_.get_window().get_slow_progress_time());
     co_return co_await reader_.read_slices(std::move(slices), output, deadline);
   }
   for (const StripeSlice& slice : slices) {
@@ -68,7 +69,7 @@ void ReadCoalescer::start_merged_read(std::shared_ptr<MergedRead> read) {
 Task<void> ReadCoalescer::run_merged_read(std::shared_ptr<MergedRead> read) {
   Buffer output = Buffer::allocate(read->length);
   if (co_await reader_.read_slices(std::move(read->slices), output.get_mutable_data(),
-                                   read->deadline)) {
+                                   {context_.runtime.get_time(), read->deadline})) {
     read->output = std::move(output);
   }
   read->finished.set();

@@ -17,7 +17,8 @@ class ReadCoalescer {
       : context_(context), reader_(reader), scope_(context.runtime) {}
 
   // The contract is that of SegmentReader::read_slices(). `slices` must not be empty.
-  Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output, Deadline deadline);
+  Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output,
+                                 ReadDeadline deadline);
 
  private:
   struct MergedRead {

@@ -9,8 +9,6 @@ namespace {
 // A slice needs at most two ranges of a fragment, so a request has at most 1,024.
 constexpr size_t kMaxBatchSliceCount = 512;
 constexpr uint64_t kMaxBatchFragmentBytes = 512 << 10;
-// Per lane: the responses that may be in flight, if every batch is decoded.
-constexpr uint64_t kBufferBytes = 128 << 20;
 constexpr uint64_t kBatchOverheadBytes = 64 << 10;
 constexpr Duration kFirstAttemptTimeout = 3s;
 constexpr Duration kMaxAttemptTimeout = 1min;
@@ -38,25 +36,24 @@ size_t get_batch_length(std::span<const StripeSlice> slices) {
   return length;
 }
 
-Lane choose_lane(std::span<const StripeSlice> slices) {
+uint64_t get_data_length(std::span<const StripeSlice> slices) {
   uint64_t length = 0;
   for (const StripeSlice& slice : slices) length += slice.data_range.get_length();
-  return length < kLargeTransferBytes ? Lane::kSmallData : Lane::kBulk;
+  return length;
+}
+
+Lane choose_lane(std::span<const StripeSlice> slices) {
+  return get_data_length(slices) < kLargeTransferBytes ? Lane::kSmallData : Lane::kBulk;
 }
 
 }  // namespace
 
 SegmentReader::SegmentReader(DataPathContext& context, NodeHealthTable& health,
                              LayoutCache& layouts)
-    : context_(context),
-      health_(health),
-      layouts_(layouts),
-      compute_pool_(context.runtime, context.options.decoding_thread_count),
-      small_lane_{ReadStatistics(context.runtime.get_metrics()), Semaphore(kBufferBytes)},
-      bulk_lane_{ReadStatistics(context.runtime.get_metrics()), Semaphore(kBufferBytes)} {}
+    : context_(context), layouts_(layouts), reads_(context, health) {}
 
 Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, char* output,
-                                              Deadline deadline) {
+                                              ReadDeadline deadline) {
   std::ranges::sort(slices, {}, [](const StripeSlice& slice) {
     return std::tuple(slice.segment_id, slice.fragment_offset, slice.data_range.begin);
   });
@@ -66,7 +63,8 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
       segment_ids.push_back(slice.segment_id);
     }
   }
-  QFS_CO_ASSIGN_OR_RETURN(const auto layouts, co_await layouts_.get_layouts(segment_ids, deadline));
+  QFS_CO_ASSIGN_OR_RETURN(const auto layouts,
+                          co_await layouts_.get_layouts(segment_ids, deadline.get_time()));
 
   std::vector<Task<Result<void>>> reads;
   for (std::span<const StripeSlice> rest = slices; !rest.empty();) {
@@ -74,7 +72,7 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
     const size_t layout_index =
         std::ranges::lower_bound(segment_ids, rest.front().segment_id) - segment_ids.begin();
     reads.push_back(
-        read_within_memory_limit({rest.first(length), layouts[layout_index], output}, deadline));
+        read_within_window({rest.first(length), layouts[layout_index], output}, deadline));
     rest = rest.subspan(length);
   }
   if (reads.size() == 1) co_return co_await reads.front();
@@ -86,22 +84,19 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
   co_return outcome;
 }
 
-Task<Result<void>> SegmentReader::read_within_memory_limit(Batch batch, Deadline deadline) {
+Task<Result<void>> SegmentReader::read_within_window(Batch batch, ReadDeadline deadline) {
   uint64_t cost = kBatchOverheadBytes;
   for (const StripeSlice& slice : batch.slices) {
     cost += kDataShardCount * estimate_fragment_bytes(slice);
   }
-  const auto permit =
-      co_await get_lane_state(choose_lane(batch.slices)).buffer_bytes.acquire(cost, deadline);
-  if (!permit) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "earlier reads held the {}-byte read buffer until the deadline",
-                         kBufferBytes);
-  }
+  ReadWindow::Permit permit(reads_.window, choose_lane(batch.slices),
+                            batch.slices.front().segment_id, get_data_length(batch.slices), cost);
+  QFS_CO_RETURN_IF_ERROR(co_await permit.wait_for_admission(deadline));
+  batch.permit = &permit;
   co_return co_await read_batch(std::move(batch), deadline);
 }
 
-Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
+Task<Result<void>> SegmentReader::read_batch(Batch batch, ReadDeadline& deadline) {
   Runtime& runtime = context_.runtime;
   const SegmentId segment_id = batch.slices.front().segment_id;
   const Lane lane = choose_lane(batch.slices);
@@ -113,12 +108,13 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
   Duration attempt_timeout = kFirstAttemptTimeout;
   for (Duration retry_delay = kFirstRetryDelay;;
        retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
-    BatchRead read(context_, health_, compute_pool_, get_lane_state(lane).statistics,
-                   batch.locations, batch.slices, batch.output, lane);
-    // An attempt ends early, because an old layout may name nodes that will never answer.
+    BatchRead read(reads_, *batch.permit, batch.locations, batch.slices, batch.output, lane);
+    // An attempt without progress ends early, because an old layout may name silent nodes.
     Result<void> result =
-        co_await read.run(std::min(deadline, runtime.get_time() + attempt_timeout),
-                          batch.stalled_shards, stall_policy);
+        co_await read.run(deadline, attempt_timeout, batch.stalled_shards, stall_policy);
+    // The progress of attempts that fail again and again must not extend the read without end.
+    if (result || attempt_timeout == kFirstAttemptTimeout)
+      deadline.extend_from(read.get_progress_time());
     batch.stalled_shards = read.get_stalled_shards();
     attempt_timeout = std::min(2 * attempt_timeout, kMaxAttemptTimeout);
     // A failed attempt may have an old layout, which explains a missing shard but no wrong one.
@@ -127,7 +123,7 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
       if (read.has_impaired_shard()) layouts_.schedule_refresh(segment_id);
       co_return result;
     }
-    if (runtime.get_time() >= deadline) co_return result;
+    if (runtime.get_time() >= deadline.get_time()) co_return result;
 
     if (read.has_ended_early()) {
       // Fewer stripes lack fewer shards, and so may not need the stalled ones.
@@ -142,7 +138,7 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
     }
     if (!batch.is_layout_fresh) {
       QFS_CO_ASSIGN_OR_RETURN(SharedLocations locations,
-                              co_await layouts_.refresh_layout(segment_id, deadline));
+                              co_await layouts_.refresh_layout(segment_id, deadline.get_time()));
       const bool has_changed = *locations != *batch.locations;
       batch.locations = std::move(locations);
       batch.is_layout_fresh = !has_changed;
@@ -153,17 +149,17 @@ Task<Result<void>> SegmentReader::read_batch(Batch batch, Deadline deadline) {
     }
     if (!read.has_transient_failure()) {
       // The segment may have been reclaimed since the refresh that preceded the split.
-      QFS_CO_RETURN_IF_ERROR(co_await layouts_.refresh_layout(segment_id, deadline));
+      QFS_CO_RETURN_IF_ERROR(co_await layouts_.refresh_layout(segment_id, deadline.get_time()));
       co_return result;
     }
     const TimePoint retry_time = runtime.get_time() + runtime.add_jitter(retry_delay);
-    if (retry_time >= deadline) co_return result;
+    if (retry_time >= deadline.get_time()) co_return result;
     co_await runtime.sleep_until(retry_time);
     batch.is_layout_fresh = false;
   }
 }
 
-Task<Result<void>> SegmentReader::read_halves(Batch batch, Deadline deadline) {
+Task<Result<void>> SegmentReader::read_halves(Batch batch, ReadDeadline& deadline) {
   const std::span<const StripeSlice> slices = batch.slices;
   const size_t middle = slices.size() / 2;
   batch.slices = slices.first(middle);

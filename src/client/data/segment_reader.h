@@ -15,37 +15,32 @@ class SegmentReader {
 
   // Writes each slice to `output` at its output_offset.
   // Errors: kSegmentReclaimed, kRangeMissing (on five nodes or more), kUnavailable, kCorruption.
-  Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output, Deadline deadline);
+  Task<Result<void>> read_slices(std::vector<StripeSlice> slices, char* output,
+                                 ReadDeadline deadline);
+
+  const ReadWindow& get_window() const { return reads_.window; }
 
  private:
   struct Batch {
     std::span<const StripeSlice> slices;
     SharedLocations locations;
     char* output = nullptr;
+    ReadWindow::Permit* permit = nullptr;
     bool is_layout_fresh = false;
     ShardSet stalled_shards;
     // Fails at the first stripe that needs a stalled shard.
     bool is_speculative = false;
   };
 
-  struct LaneState {
-    ReadStatistics statistics;
-    Semaphore buffer_bytes;
-  };
-
-  LaneState& get_lane_state(Lane lane) { return lane == Lane::kBulk ? bulk_lane_ : small_lane_; }
-  Task<Result<void>> read_within_memory_limit(Batch batch, Deadline deadline);
-  Task<Result<void>> read_batch(Batch batch, Deadline deadline);
+  Task<Result<void>> read_within_window(Batch batch, ReadDeadline deadline);
+  Task<Result<void>> read_batch(Batch batch, ReadDeadline& deadline);
   // Reads the two halves of a batch whose stripes are not all on the same 10 nodes.
-  Task<Result<void>> read_halves(Batch batch, Deadline deadline);
+  Task<Result<void>> read_halves(Batch batch, ReadDeadline& deadline);
   void report_damage(SegmentId segment_id, const BatchRead& read);
 
   DataPathContext& context_;
-  NodeHealthTable& health_;
   LayoutCache& layouts_;
-  ComputePool compute_pool_;
-  LaneState small_lane_;
-  LaneState bulk_lane_;
+  ReadContext reads_;
 };
 
 }  // namespace quorumfs

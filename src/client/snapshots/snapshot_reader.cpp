@@ -4,6 +4,7 @@
 
 #include "client/attribute_conversion.h"
 #include "client/data/data_path.h"
+#include "client/data/read_deadline.h"
 #include "client/file_reader.h"
 #include "client/metadata_session.h"
 #include "client/path_resolution.h"
@@ -139,13 +140,15 @@ Task<Result<Buffer>> SnapshotReader::read_file(SnapshotInode file, uint64_t offs
                          length, kMaxWriteLength);
   }
   offset = std::min(offset, kMaxFileSize);
-  const Deadline deadline = client_.get_operation_deadline();
   Runtime& runtime = client_.get_runtime();
-  while (true) {
-    Result<Buffer> data = co_await read_range(file, {offset, offset + length}, deadline);
+  ReadDeadline deadline(runtime.get_time(), client_.get_operation_deadline());
+  for (bool is_first_attempt = true;; is_first_attempt = false) {
+    Result<Buffer> data = co_await read_range(file, {offset, offset + length}, deadline.get_time());
+    if (is_first_attempt)
+      deadline.extend_from(client_.get_data_path().get_slow_read_progress_time());
     // Compaction has moved the data.
     if (!has_error(data, ErrorCode::kSegmentReclaimed) ||
-        runtime.get_time() + kRestartDelay >= deadline) {
+        runtime.get_time() + kRestartDelay >= deadline.get_time()) {
       co_return data;
     }
     co_await runtime.sleep_for(kRestartDelay);

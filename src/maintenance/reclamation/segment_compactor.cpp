@@ -18,8 +18,8 @@ constexpr size_t kCandidatePageLength = 512;
 // The data that compaction stores twice, because backups keep its old segments, is limited to this
 // share of the writable space.
 constexpr uint64_t kMaxDuplicationPercent = 25;
-// A reader restarts only if a whole segment is gone. Reads that have the extents from before an
-// overwrite or a swap have ended after the default `client.operation_timeout_ms`.
+// A reader restarts only if a whole segment is gone, or after its first `operation_timeout`. Other
+// reads that have the extents from before an overwrite or a swap have ended after its default.
 constexpr Duration kDiscardDelay = 10s;
 constexpr Duration kDiscardWaitTimeout = 1min;
 constexpr Duration kDiscardPollInterval = 50ms;

@@ -1,1 +1,1 @@
-add_quorumfs_test(data_path quorumfs_client quorumfs_simulation)
+add_quorumfs_test(data_path quorumfs_client quorumfs_storage quorumfs_simulation)

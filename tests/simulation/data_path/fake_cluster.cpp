@@ -16,9 +16,10 @@ void FakeStorageNode::start() {
   server_->register_handler(kWriteShard, [this](auto request, RequestContext context) {
     return handle_write(std::move(request), std::move(context));
   });
-  server_->register_handler(kReadFragment, [this](auto request, RequestContext) {
-    return handle_read(std::move(request));
+  server_->register_handler(kReadFragment, [this](auto request, RequestContext context) {
+    return handle_read(std::move(request), std::move(context));
   });
+  read_scheduler_.register_acknowledgement_handler(*server_);
   get_value(server_->listen(host.get_name() + ":1"));
   QFS_CHECK(server_->listen_for_datagrams(host.get_name() + ":1").has_value());
 }
@@ -50,20 +51,28 @@ Task<Result<proto::Empty>> FakeStorageNode::handle_write(proto::WriteShardReques
   co_return proto::Empty();
 }
 
-Task<Result<Envelope<proto::Empty>>> FakeStorageNode::handle_read(
-    proto::ReadFragmentRequest request) {
+Task<Result<ReadScheduler::Response>> FakeStorageNode::handle_read(
+    proto::ReadFragmentRequest request, RequestContext context) {
   ++read_request_count;
+  if (!has_flow_control) request.clear_accepts_flow_control();
+  const RangeSet ranges = get_value(RangeSet::from_proto(request.ranges()));
+  co_return co_await read_scheduler_.serve_read(
+      request, context.connection_id, ranges.get_total_length(), read_ranges(request, ranges));
+}
+
+Task<Result<Buffer>> FakeStorageNode::read_ranges(const proto::ReadFragmentRequest& request,
+                                                  RangeSet ranges) {
   co_await host.sleep_for(hung_segment_ids.contains(request.segment_id()) ? 24h : disk_delay);
   const Fragment& fragment = fragments[{request.segment_id(), request.shard_index()}];
   std::string bytes;
-  for (const Range range : get_value(RangeSet::from_proto(request.ranges()))) {
+  for (const Range range : ranges) {
     if (!fragment.durable_ranges.contains(range)) {
       co_return make_error(ErrorCode::kRangeMissing, "offset {}", range.begin);
     }
     bytes.append(fragment.bytes, range.begin, range.get_length());
   }
   read_bytes += bytes.size();
-  co_return Envelope<proto::Empty>{{}, Buffer::copy_from(bytes)};
+  co_return Buffer::copy_from(bytes);
 }
 
 Task<Result<SegmentId>> FakeSegmentDirectory::open_segment(SegmentNodes nodes, Epoch min_epoch,

@@ -13,6 +13,7 @@
 #include "proto/storage.pb.h"
 #include "rpc/rpc_server.h"
 #include "simulation/simulator.h"
+#include "storage/read_scheduler.h"
 
 namespace quorumfs {
 
@@ -38,6 +39,8 @@ class FakeStorageNode {
   // These get no response: requests for the fragments on a hung disk, and those on a connection.
   std::set<SegmentId> hung_segment_ids;
   bool ignores_connections = false;
+  // Off, it answers reads like 0.7.0.
+  bool has_flow_control = true;
   std::map<std::pair<SegmentId, int>, Fragment> fragments;
   uint64_t probe_count = 0;
   uint64_t write_request_count = 0;
@@ -46,9 +49,12 @@ class FakeStorageNode {
 
  private:
   Task<Result<proto::Empty>> handle_write(proto::WriteShardRequest request, RequestContext context);
-  Task<Result<Envelope<proto::Empty>>> handle_read(proto::ReadFragmentRequest request);
+  Task<Result<ReadScheduler::Response>> handle_read(proto::ReadFragmentRequest request,
+                                                    RequestContext context);
+  Task<Result<Buffer>> read_ranges(const proto::ReadFragmentRequest& request, RangeSet ranges);
 
   TimePoint queue_end_time_;
+  ReadScheduler read_scheduler_{host};
   std::unique_ptr<RpcServer> server_;
 };
 
