@@ -70,6 +70,7 @@ The options for a design, their measurements, and the choice.
 - [Restarting a replica whose disk may be old](decisions/raft-restart-rule.md)
 - [When a Raft round starts](decisions/raft-rounds.md)
 - [Replacing a slow leader](decisions/raft-slow-leader.md)
+- [Congestion control for reads](decisions/read-congestion-control.md)
 - [Read leases](decisions/read-leases.md)
 - [The cost of validating every read](decisions/read-validation.md)
 - [Rebalancing, writable space and low-space reclamation](decisions/rebalancing.md)

@@ -34,7 +34,7 @@ Result<InodeId> find_root_inode_id(const proto::Credential& credential,
 
 }  // namespace
 
-Client::Components::Components(Runtime& runtime, Network& network,
+Client::Components::Components(Client& client, Runtime& runtime, Network& network,
                                std::vector<std::string> seed_addresses,
                                const ClientOptions& client_options)
     : runtime(runtime),
@@ -50,12 +50,15 @@ Client::Components::Components(Runtime& runtime, Network& network,
       claim_reporter(runtime, session, session_set),
       activity_reporter(rpc_client, cluster_view, session.get_client_id(), options.name),
       writer(runtime, session, data_path, lock_manager, outage_detector, options),
-      reader(runtime, session, data_path, final_extents, options) {}
+      reader(runtime, session, data_path, final_extents, options,
+             [&client](InodeId directory_id, std::string name) {
+               return client.look_up_entry(directory_id, std::move(name));
+             }) {}
 
 Client::Client(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
                ClientOptions options)
-    : components_(
-          std::make_unique<Components>(runtime, network, std::move(seed_addresses), options)) {}
+    : components_(std::make_unique<Components>(*this, runtime, network, std::move(seed_addresses),
+                                               options)) {}
 
 Client::~Client() = default;
 

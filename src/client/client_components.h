@@ -20,8 +20,8 @@
 namespace quorumfs {
 
 struct Client::Components {
-  Components(Runtime& runtime, Network& network, std::vector<std::string> seed_addresses,
-             const ClientOptions& options);
+  Components(Client& client, Runtime& runtime, Network& network,
+             std::vector<std::string> seed_addresses, const ClientOptions& options);
 
   Deadline get_operation_deadline() const { return runtime.get_time() + options.operation_timeout; }
   // Sends `request`, and brings the cached directories and the ended generations up to date.

@@ -100,6 +100,7 @@ Task<Result<FileAttributes>> Client::look_up_entry(InodeId directory_id, std::st
   if (attributes) {
     client.published_trees.add_directory(*attributes);
     client.final_extents.add_file(*attributes);
+    client.reader.get_sequence_prefetcher().record_entry(directory_id, name, *attributes);
   }
   co_return attributes;
 }

@@ -49,7 +49,8 @@ Result<void> apply_extent_update(const proto::ExtentPage& page, ExtentsByEnd& ex
 }  // namespace
 
 FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-                       FinalExtentCache& final_extents, const ClientOptions& options)
+                       FinalExtentCache& final_extents, const ClientOptions& options,
+                       SequencePrefetcher::LookupFunction look_up_entry)
     : runtime_(runtime),
       data_path_(data_path),
       final_extents_(final_extents),
@@ -61,7 +62,10 @@ FileReader::FileReader(Runtime& runtime, MetadataSession& session, DataPath& dat
       batcher_(runtime, session),
       planner_(options.max_read_ahead_bytes, get_read_ahead_budget(options)),
       read_ahead_bytes_(get_read_ahead_budget(options)),
-      scope_(runtime) {}
+      scope_(runtime),
+      sequence_prefetcher_(
+          runtime, options.max_read_ahead_bytes > 0 ? get_read_ahead_budget(options) : 0,
+          std::move(look_up_entry), std::bind_front(&FileReader::prefetch_file, this)) {}
 
 Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, uint64_t length,
                                            std::vector<FileExtent>* extents, bool reads_ahead) {
@@ -71,6 +75,7 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   }
   offset = std::min(offset, kMaxFileSize);
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
+  if (reads_ahead) sequence_prefetcher_.record_read(handle, offset, length);
   const TimePoint start_time = runtime_.get_time();
   ReadDeadline deadline(start_time, start_time + options_.operation_timeout);
   for (int restart_count = 0;; ++restart_count) {
@@ -168,15 +173,13 @@ Task<void> FileReader::fetch_into_cache(FileHandle handle, Range range, RangeMap
   const Deadline deadline = runtime_.get_time() + options_.operation_timeout;
   Result<MappedRange> mapped =
       co_await (map_chunk ? map_chunk(range, deadline) : map_range(handle, range, deadline));
-  if (!mapped || mapped->extents.empty()) co_return;
+  if (!mapped || mapped->extents.empty()) co_return read_ahead_ended_.notify_all();
   co_await fetch_extents(std::move(*mapped), std::move(permit));
 }
 
 void FileReader::read_extents_ahead(std::vector<proto::Extent> extents) {
   if (extents.empty() || options_.max_read_ahead_bytes == 0) return;
-  const uint64_t pending_bytes =
-      get_read_ahead_budget(options_) - read_ahead_bytes_.get_available_units();
-  if (pending_bytes >= get_read_ahead_limit()) return;
+  if (get_pending_read_ahead_bytes() >= get_read_ahead_limit()) return;
   const Range range{0, FileExtent::from_proto(extents.back()).get_end()};
   if (std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(range.end)) {
     scope_.spawn(
@@ -188,6 +191,24 @@ Task<void> FileReader::fetch_extents(MappedRange mapped, Semaphore::Permit permi
   std::ignore = co_await data_path_.read_data(std::move(mapped.extents), mapped.range.begin,
                                               mapped.range.get_length(),
                                               runtime_.get_time() + options_.operation_timeout);
+  read_ahead_ended_.notify_all();
+}
+
+Task<void> FileReader::prefetch_file(FileHandle handle, uint64_t length) {
+  for (uint64_t offset = 0; offset < length; offset += kReadAheadChunkBytes) {
+    const Range chunk{offset, std::min(offset + kReadAheadChunkBytes, length)};
+    co_await read_ahead_ended_.wait_until([&] {
+      const uint64_t pending_bytes = get_pending_read_ahead_bytes();
+      return pending_bytes == 0 || pending_bytes + chunk.get_length() <= get_read_ahead_limit();
+    });
+    std::optional<Semaphore::Permit> permit = read_ahead_bytes_.try_acquire(chunk.get_length());
+    if (!permit) co_return;
+    scope_.spawn(fetch_into_cache(handle, chunk, /*map_chunk=*/nullptr, std::move(*permit)));
+  }
+}
+
+uint64_t FileReader::get_pending_read_ahead_bytes() const {
+  return get_read_ahead_budget(options_) - read_ahead_bytes_.get_available_units();
 }
 
 uint64_t FileReader::get_read_ahead_limit() const {

@@ -5,6 +5,7 @@
 #include "client/extent_query_batcher.h"
 #include "client/file_types.h"
 #include "client/read_ahead_planner.h"
+#include "client/sequence_prefetcher.h"
 #include "protocol/file_extent.h"
 
 namespace quorumfs {
@@ -24,11 +25,13 @@ struct MappedRange {
 class FileReader {
  public:
   FileReader(Runtime& runtime, MetadataSession& session, DataPath& data_path,
-             FinalExtentCache& final_extents, const ClientOptions& options);
+             FinalExtentCache& final_extents, const ClientOptions& options,
+             SequencePrefetcher::LookupFunction look_up_entry);
 
   Task<Result<Buffer>> read_file(FileHandle handle, uint64_t offset, uint64_t length,
                                  std::vector<FileExtent>* extents, bool reads_ahead);
   void read_extents_ahead(std::vector<proto::Extent> extents);
+  SequencePrefetcher& get_sequence_prefetcher() { return sequence_prefetcher_; }
 
   using RangeMapper = std::function<Task<Result<MappedRange>>(Range, Deadline)>;
   // Records the read of `mapped`. Without `map_chunk`, `handle` is that of a live file. With it,
@@ -44,6 +47,9 @@ class FileReader {
   Task<void> fetch_into_cache(FileHandle handle, Range range, RangeMapper map_chunk,
                               Semaphore::Permit permit);
   Task<void> fetch_extents(MappedRange mapped, Semaphore::Permit permit);
+  // Returns once the fetch of the last chunk has started.
+  Task<void> prefetch_file(FileHandle handle, uint64_t length);
+  uint64_t get_pending_read_ahead_bytes() const;
   // Further read-ahead would only wait for the congestion window, and delay other reads there.
   uint64_t get_read_ahead_limit() const;
 
@@ -56,7 +62,9 @@ class FileReader {
   ExtentQueryBatcher batcher_;
   ReadAheadPlanner planner_;
   Semaphore read_ahead_bytes_;
+  WaitQueue read_ahead_ended_;
   TaskScope scope_;
+  SequencePrefetcher sequence_prefetcher_;
 };
 
 }  // namespace quorumfs

@@ -1,6 +1,7 @@
 // Requests that find, add, remove or move directory entries.
 #include <cstdio>
 
+#include "client/file_reader.h"
 #include "client/immutable/published_tree_cache.h"
 #include "client/immutable/writer_registry.h"
 #include "fuse/caller/open_calls.h"
@@ -91,6 +92,10 @@ Task<Result<PublishedEntry>> fetch_entry(KernelRequest& request, fuse_ino_t pare
   const std::shared_ptr<MountNode> directory = context.nodes.get_node(parent);
   if (PublishedTreeCache* cache = find_published_tree_cache(context, *directory)) {
     Result<PublishedEntry> entry = co_await cache->look_up_entry(directory->handle.inode_id, name);
+    if (entry && entry->attributes) {
+      context.client.get_file_reader().get_sequence_prefetcher().record_entry(
+          directory->handle.inode_id, name, *entry->attributes);
+    }
     if (!has_error(entry, ErrorCode::kFileGone)) co_return entry;
     // The client still finds the directories that the removal of the tree has kept.
     auto remaining = co_await context.client.look_up_entry(directory->handle.inode_id, name);
