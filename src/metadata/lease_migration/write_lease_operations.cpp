@@ -19,7 +19,8 @@ uint64_t append_extents(PartitionTables& tables, const proto::WriteLease& lease,
   if (!file.exists()) return 0;
   for (const proto::Extent& extent : request.extents()) {
     if (extent.file_offset() != file.get_attributes().size()) continue;
-    const ExtentList extents(&extent, &extent + 1);
+    ExtentList extents;
+    *extents.Add() = extent;
     const bool is_segment_leased = std::ranges::count(lease.segments(), extent.segment_id(),
                                                       &proto::LeasedSegment::segment_id) > 0;
     // A file that was deleted with a blocked lease still gets its leased writes, for its readers.
