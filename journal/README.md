@@ -14,6 +14,7 @@ The options for a design, their measurements, and the choice.
 - [The block cache follows the live data](decisions/block-cache.md)
 - [Bound background work per node](decisions/bounded-background-work.md)
 - [Bursts below the capacity, and more clients than the capacity](decisions/bursts-and-backoff.md)
+- [CI: concurrent stages, isolated workers and a cached linter](decisions/ci-time.md)
 - [One session per client and partition](decisions/client-sessions.md)
 - [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
 - [Compaction: when to rewrite, and in what units](decisions/compaction-policy.md)
