@@ -137,6 +137,7 @@ Measurements and prototypes, including those that failed.
 - [Round trips of `tar x` and `cp -a`](experiments/small-file-copies.md)
 - [The takeover and the peak on 30 storage machines](experiments/takeover-on-separate-machines.md)
 - [Takeovers on machines with CPU steal](experiments/takeovers-under-cpu-steal.md)
+- [The night at a tenth of its size, after the first changes of 0.8.0](experiments/tenth-of-0.8.0.md)
 - [Where the time goes](experiments/where-the-time-goes.md)
 - [Model-checking write leases](experiments/write-lease-model.md)
 - [Write performance of 0.3.0 to 0.5.0 on one machine, with and without write leases](experiments/write-performance-0.4.0.md)
