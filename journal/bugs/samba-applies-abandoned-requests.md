@@ -24,3 +24,9 @@ This recognizes `smbd` through `/proc`, which the listing's fix avoided. The mou
 **Not covered,** by reading: an SMB request that consists of many waits of under 10 s, a takeover in the last 10 s of the outage, a client with a timeout below 20 s, and an `smbd` that needs over 5 s from the stall's end to its change.
 
 **Test.** `test_abandoned_upload_is_not_applied_after_an_outage`. It also checks that a local job's write waits and succeeds.
+
+## A paused mount
+
+With the mount's process stopped instead of the nodes, the same test emptied the frame in 0.7.0. The requests had waited in the kernel, so each was new to the mount.
+A hard mount now runs a timer every second, and counts a delay of 10 s as a stall. That is one wakeup per second on each of 3,000 mounts, and no message.
+A machine whose clock stops during its pause is not covered.

@@ -1,6 +1,6 @@
 # A copy missed another mount's append beside a buffered one
 
-**Partly fixed.** Found by a model testing the core.
+Found by a model testing the core. 0.7.0 fixed a part, and 0.8.0 [the rest](#the-remaining-cases).
 
 **How it showed.** Mount A appended to a buffered file and mapped its last page, while mount B appended records of the same length. Without a fault, `copy_file_range` and `FIONREAD` on A lacked B's acknowledged record for up to 0.3 s, in 3 to 10 of 12 rounds.
 Without the mapping it was rarer and shorter: the writer then only waits for a processor.
@@ -17,12 +17,13 @@ That stall remains: a refresh waits for the page's lock, and `raise_size` waits 
 
 **Test.** `test_size_includes_an_append_beside_a_buffered_one_of_equal_length` had 16 and 27 short sizes in 200 rounds without the fix, and none in 600 with it. The finder's script passes too, also without the mapping: 0 of 20 rounds on busy cores, against 2 of 20.
 
-## What remains
+## The remaining cases
 
-| Case | Evidence | Why it is open |
+| Case | Evidence in 0.7.0 | Fix |
 |---|---|---|
-| `send_size` assumes after 20 ms that its notification has raised the size and only waits for a page's lock. Its thread may not have run | With 12 clusters and 6 busy loops on 3 cores, 10 of 2,400 rounds had a short size. Each of those appends took at least 60 ms. The cause is by reading | Verifying the size with `read_kernel_size` adds a wait to a path that already takes 275 of the leader's 300 ms, and that inflations and writes share. Not tried |
-| Another client overwrites the bytes of a committed local write that has not returned | 2 and 3 of 200 rounds of unbuffered writes to one range | A refresh for every grown file with a writer would also run at the first remote overwrite of any locally written file. There was no time to test that common path |
+| Another client overwrites the bytes of a committed local write that has not returned | 2 to 3 of 200 rounds of unbuffered writes to one range | Any local write that extends the file makes the next update refresh the size. This replaces the rule for buffered writes. A comparison with the last update's size would miss a local truncation in between |
+| `send_size` assumed after 20 ms that its notification had raised the size. Its thread may not have run | 10 of 2,400 rounds with 12 clusters and 6 busy loops on 3 cores | It reads the kernel's size, and keeps waiting while that is short |
 
-The first test therefore fails only for a short size after an append of under 40 ms, which cannot have reached that timeout. A slower one is its expected failure.
-`test_size_includes_a_write_beside_an_unbuffered_one_of_the_same_range` is expected to fail.
+**Cost.** One refresh, which is local, at the first remote change after a local extension, and one `statx` per blocked notification. Files without a watch, and mounts without a writer of the file, do nothing more. So the cost does not grow with the number of mounts or files.
+
+Both tests in `test_sizes_beside_local_writes.py` now accept no short size.

@@ -1,4 +1,4 @@
-# An SMB open misses a file that a rename replaces (open)
+# An SMB open missed a file that a rename replaces
 
 **Found by** a model testing mounts and gateways.
 
@@ -6,6 +6,14 @@
 
 **Cause.** In a trace of `smbd`, no call fails: the answer follows a successful `openat` with `O_PATH` and an `fstat`. Samba probably takes a link count of 0 for a missing file; the trace did not print that count. The mount's round trip between the two calls would widen a race that a local disk has too.
 
-**Fix.** None was tried. A link count of 1 for a deleted file would be a wrong answer to other programs.
+**Fix in 0.8.0.** With `-o samba`, a mount reports a link count of at least 1. That alone removed the errors, which confirms the cause: 8 of 300 opens failed without it, and none with it.
 
-**Test.** `test_smb_client_opens_a_file_that_another_mount_replaces` is expected to fail.
+| Rejected | Reason |
+|---|---|
+| That count on every mount | Programs detect a replaced lock file or log by a count of 0 |
+| That count for callers named `smbd` | One more behaviour that depends on what `/proc` shows of a caller |
+| Answer the `fstat` from the preceding lookup | They are separate calls, so other programs would get [an old status](stale-status-after-o-path.md) |
+
+**Cost.** No request or state, at any size. A gateway needs the option, and other programs on its mount see that count too.
+
+**Test.** `test_smb_client_opens_a_file_that_another_mount_replaces`.

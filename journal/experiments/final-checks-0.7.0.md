@@ -49,6 +49,6 @@ These ran once each on the product code of 8271c6de, beside a linter.
 Further leads, of which only the first was observed:
 
 - An `unpublish` that starts together with a restore can rename the restored tree to `.unpublishing-N`, and then gives `aborted`. [Fixed](../bugs/unpublish-damaged-restored-tree.md) in 0.8.0.
-- A paused mount may record no stall, so `smbd` could still apply an abandoned change.
+- A paused mount may record no stall, so `smbd` could still apply an abandoned change. A test showed that, and 0.8.0 [fixes](../bugs/samba-applies-abandoned-requests.md#a-paused-mount) it.
 - The check of `publish` can miss a link that is created or moved while it runs. [Fixed](../bugs/publish-missed-a-moved-link.md) in 0.8.0.
 - A `backfill wait` of 0.6.0 may take a newer node's partial answer for a complete one. 0.8.0 [refuses](../decisions/oldest-peer-release.md) that program.

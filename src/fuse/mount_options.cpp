@@ -50,6 +50,8 @@ Result<MountOptions> parse_mount_options(std::string_view text) {
       options.is_hard = true;
     } else if (item == "async_dio") {
       options.uses_async_dio = true;
+    } else if (item == "samba") {
+      options.is_samba_gateway = true;
     } else if (item == "nopoll") {
       options.is_polling_enabled = false;
     } else if (item.starts_with("attribute_timeout_ms=")) {

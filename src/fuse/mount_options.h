@@ -39,6 +39,11 @@ struct MountOptions {
   bool uses_async_dio = false;
   // The minor number of st_dev, which NFS-Ganesha puts into its handles. 0 lets the kernel choose.
   uint32_t device_minor = 0;
+  // Deleted files keep a link count of 1. Samba takes 0 for a failed stat, and would miss a file
+  // that a rename replaces during its open. Off, because other programs detect a deletion by that
+  // count. Turn it on for a mount that only Samba uses. See
+  // journal/bugs/smb-open-of-replaced-file.md.
+  bool is_samba_gateway = false;
   // Options that libfuse and the kernel interpret, such as ro.
   std::vector<std::string> kernel_options;
   // The list that was parsed.

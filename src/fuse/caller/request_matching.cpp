@@ -418,6 +418,17 @@ Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall c
   co_return co_await read_writer_memory<WriteMatch>(inspector, call.thread_id, reader);
 }
 
+bool keeps_file_offset(const SystemCall& call, const TransferRequest& write,
+                       const WriteMatch& match) {
+  const auto has_offset = [](const Transfer& transfer) {
+    return transfer.offset != Transfer::kFileOffset;
+  };
+  if (!match.is_asynchronous)
+    return call.is_synchronous_write() && has_offset(get_synchronous_transfer(call));
+  return !takes_asynchronous_path(write) && !match.candidates.empty() &&
+         std::ranges::all_of(match.candidates, has_offset, &std::pair<Transfer, uint64_t>::first);
+}
+
 bool LastRead::record_request(uint64_t offset, uint64_t length) {
   const bool is_repeated = offset >= first_offset_ && offset <= last_offset_;
   if (offset != next_offset_) first_offset_ = offset;

@@ -69,6 +69,10 @@ struct WriteMatch {
 Task<Result<WriteMatch>> classify_write(CallerInspector& inspector, SystemCall call,
                                         TransferRequest write);
 
+// Returns whether the write's thread waits in a call that certainly has an explicit offset.
+bool keeps_file_offset(const SystemCall& call, const TransferRequest& write,
+                       const WriteMatch& match);
+
 // The requests of the last read through a handle.
 class LastRead {
  public:

@@ -20,8 +20,6 @@ constexpr Duration kUninterruptedPollInterval = 1s;
 constexpr Duration kMinTimeoutDuration = 3s;
 constexpr Duration kDirectoryProbeTimeout = 500ms;
 constexpr Duration kQueuedLookupTimeout = 1s;
-// With the timeout of a mutation, it is the 20 s after which libsmbclient abandons a request.
-constexpr Duration kSambaStallTimeout = 10s;
 
 // Returns whether the kernel may hold an inode's lock during the request.
 bool may_hold_inode_lock(uint32_t opcode) {
@@ -111,12 +109,10 @@ bool is_samba_thread(pid_t thread_id) {
   return program == "smbd" || program == "smbd (deleted)";
 }
 
-// smbd continues a stalled request by path, even if the workstation has reported its failure.
 void record_stall(MountContext& context, uint32_t opcode, TimePoint start_time) {
   // These can last that long without an outage.
   if (!context.options.is_hard || opcode == FUSE_SETLKW || opcode == FUSE_COPY_FILE_RANGE) return;
-  const TimePoint now = context.get_time();
-  if (now - start_time >= kSambaStallTimeout) context.samba_breaker.record_failure(now);
+  context.stall_monitor.record_wait(start_time);
 }
 
 bool is_cluster_failure(const Error& error) {
@@ -255,13 +251,11 @@ RequestOrigin KernelRequest::get_origin() const {
 KernelRequest::Handler KernelRequest::run_after_gateway_check(Handler attempt) {
   if (context_.nfs_gateway.has_isolation_monitor())
     QFS_CO_RETURN_IF_ERROR(context_.nfs_gateway.check_change(caller_.pid));
-  const TimePoint now = runtime_.get_time();
-  if ((now - start_time_ >= kSambaStallTimeout || context_.samba_breaker.is_open(now)) &&
-      is_samba_thread(caller_.pid)) {
+  if (context_.stall_monitor.follows_stall(start_time_) && is_samba_thread(caller_.pid)) {
     // After EAGAIN, smbd would repeat an open by itself.
     co_return make_error(ErrorCode::kIoError,
                          "the SMB client may have abandoned this change after a stall of {} s",
-                         to_seconds(kSambaStallTimeout));
+                         to_seconds(StallMonitor::kStallTimeout));
   }
   co_return co_await attempt;
 }

@@ -68,6 +68,9 @@ class KernelRequest final : private WorkItem {
            (opcode_ == FUSE_SETATTR || (has_range && end_offset_ >= min_end_offset)) &&
            get_origin().inode_id == inode_id;
   }
+  bool is_getattr_of(fuse_ino_t node_id) const {
+    return raw_request_ != nullptr && opcode_ == FUSE_GETATTR && node_id_ == node_id;
+  }
   // Set by any signal to the caller.
   Event& get_interrupt_event() { return interrupted_; }
   void set_waiting_for_lock(bool is_waiting) { is_waiting_for_lock_ = is_waiting; }

@@ -225,15 +225,48 @@ Task<void> AttributeRefresher::inflate_size(std::shared_ptr<MountNode> node,
   if (is_overtaken) std::ignore = co_await refresh_attributes(node);
 }
 
+void AttributeRefresher::record_inflating_write(std::shared_ptr<MountNode> node,
+                                                uint64_t end_offset) {
+  node->kernel_attributes.record_size_inflation(end_offset);
+  scope_.spawn(
+      restore_size_after_write(node, end_offset, loop_.get_time(), track_size_raise(*node)));
+}
+
+Task<void> AttributeRefresher::restore_size_after_write(std::shared_ptr<MountNode> node,
+                                                        uint64_t end_offset, TimePoint write_time,
+                                                        std::shared_ptr<void> raise) {
+  const Deadline deadline = write_time + kInodeLockTimeout;
+  co_await wait_for_inode_lock(node, write_time);
+  // That wait ends early if it has joined the barrier of an earlier write.
+  while (node->inode_lock_time <= write_time && loop_.get_time() < deadline && !is_stopped_) {
+    co_await loop_.sleep_for(kPageLockTimeout);
+    co_await wait_for_inode_lock(node, write_time);
+  }
+  // An earlier refresh can have preceded the kernel's raise.
+  node->kernel_attributes.record_size_inflation(end_offset);
+  raise.reset();
+  std::ignore = co_await refresh_attributes(node);
+}
+
+std::shared_ptr<void> AttributeRefresher::track_size_raise(const MountNode& node) {
+  return {this, [position = raised_node_ids_.insert(node.node_id)](AttributeRefresher* refresher) {
+            refresher->raised_node_ids_.erase(position);
+            refresher->size_raised_.notify_all();
+          }};
+}
+
 Task<void> AttributeRefresher::send_size(MountNode& node, uint64_t size) {
-  const absl::Cleanup finish_raise = [this, position = raised_node_ids_.insert(node.node_id)] {
-    raised_node_ids_.erase(position);
-    size_raised_.notify_all();
-  };
+  const std::shared_ptr<void> raise = track_size_raise(node);
   TaskScope notification(loop_);
   notification.spawn(context_.page_invalidator.raise_size(node.node_id, size));
   while (!co_await notification.join(loop_.get_time() + kPageLockTimeout)) {
-    if (node.mapping.accesses.may_have_pages({size - 1, size})) break;
+    // The notification raises the size and then waits for the last page's lock, but its thread may
+    // not have run yet.
+    if (node.mapping.accesses.may_have_pages({size - 1, size}) &&
+        (co_await read_kernel_size(node.node_id)).value_or(size) >=
+            std::min(size, node.kernel_attributes.get_expected_size())) {
+      break;
+    }
   }
 }
 
@@ -408,6 +441,8 @@ Task<void> AttributeRefresher::run_refresh(std::shared_ptr<Refresh> refresh) {
     // Ordinary replies then pass the size.
     node.kernel_attributes.confirm_min_size(UINT64_MAX);
   }
+  if (std::exchange(node.stale_acl_expiry, {}) != TimePoint())
+    context_.session.discard_earlier_attribute_replies(node.node_id);
   refreshes_.erase(node.node_id);
   refresh->result = std::move(result);
   refresh->progressed.notify_all();

@@ -53,6 +53,9 @@ class AttributeRefresher {
 
   // Call it directly before a reply after which the kernel raises its size to `end_offset`.
   Task<void> record_write(MountNode& node, uint64_t end_offset);
+  // For a write in progress that ends at the inflated `end_offset`. The kernel raises its size to
+  // that before the call returns, so the size counts as inflated until a refresh after that.
+  void record_inflating_write(std::shared_ptr<MountNode> node, uint64_t end_offset);
   void record_setattr_reply(MountNode& node);
   // Waits until a refresh or raise_size() can no longer undo the effect of the next reply.
   Task<void> wait_for_sent_attributes(const MountNode& node);
@@ -130,6 +133,10 @@ class AttributeRefresher {
   Task<void> wait_for_smaller_size(const MountNode& node, uint64_t size);
   Task<Result<uint64_t>> read_kernel_size(fuse_ino_t node_id);
   Task<void> send_size(MountNode& node, uint64_t size);
+  // The size of `node` counts as being raised while the result exists.
+  std::shared_ptr<void> track_size_raise(const MountNode& node);
+  Task<void> restore_size_after_write(std::shared_ptr<MountNode> node, uint64_t end_offset,
+                                      TimePoint write_time, std::shared_ptr<void> raise);
   Task<bool> wait_for_size_raises(const MountNode& node);
   Task<void> run_refresh(std::shared_ptr<Refresh> refresh);
   Task<void> drop_zeroed_pages(MountNode& node, uint64_t size);
@@ -144,7 +151,7 @@ class AttributeRefresher {
   std::string directory_name_prefix_;
   FailureLog failure_log_;
   absl::flat_hash_map<fuse_ino_t, std::shared_ptr<Refresh>> refreshes_;
-  // The nodes of the calls of raise_size() whose notification is in progress.
+  // The nodes whose size a notification or an inflating write in progress can still raise.
   std::multiset<fuse_ino_t> raised_node_ids_;
   WaitQueue size_raised_;
   // The nodes of the calls of end_size_inflation().

@@ -50,13 +50,26 @@ Task<SystemCall> read_call_after_wakeup(MountContext& context, pid_t thread_id) 
   }
 }
 
+// Returns whether the refresh of a file can wait for the caller of a GETATTR in progress, as for a
+// link(2) into the root. That caller then checks the permissions by its reply alone.
+bool may_getattr_block_refresh(const MountContext& context, const MountNode& node) {
+  return context.attribute_refresher.needs_root_lock() &&
+         std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+           return link.request->is_getattr_of(node.node_id);
+         });
+}
+
 // The kernel evicts ACLs before a GETATTR, so another thread can restore the old ones before the
 // reply. A lookup under a new name evicts none.
 void evict_cached_acls(MountContext& context, MountNode& node, const FileAttributes& attributes) {
   const FileAttributes& previous = node.kernel_attributes.get_latest();
+  const bool has_same_mode = std::tie(attributes.mode, attributes.uid, attributes.gid) ==
+                             std::tie(previous.mode, previous.uid, previous.gid);
+  const bool needs_refresh = !has_same_mode || !node.kernel_attributes.is_confirmed(
+                                                   node.kernel_attributes.get_change_count());
   // This notification also discards the reply's mode and owner, which only files have refreshed.
-  if (attributes.is_regular_file() || std::tie(attributes.mode, attributes.uid, attributes.gid) ==
-                                          std::tie(previous.mode, previous.uid, previous.gid)) {
+  if (attributes.is_regular_file() ? !needs_refresh || !may_getattr_block_refresh(context, node)
+                                   : has_same_mode) {
     for (const fuse_ino_t node_id : context.nodes.list_node_ids(node)) {
       context.session.discard_earlier_attribute_replies(node_id);
     }
@@ -85,7 +98,8 @@ struct stat to_stat(const MountContext& context, const FileAttributes& attribute
   struct stat status{};
   status.st_ino = make_inode_number(attributes.handle);
   status.st_mode = context.nfs_gateway.get_reported_mode(attributes);
-  status.st_nlink = attributes.link_count;
+  status.st_nlink =
+      std::max<nlink_t>(attributes.link_count, context.options.is_samba_gateway ? 1 : 0);
   status.st_uid = attributes.uid;
   status.st_gid = attributes.gid;
   status.st_rdev = attributes.device_number;

@@ -63,6 +63,7 @@ bool KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   if (write_replies_.size() < kMaxWriteReplyCount) write_replies_.push_back({now, end_offset});
   write_replies_.back().time = now;
   if (may_keep_size) record_change();
+  has_extending_write_ |= end_offset > expected_size_;
   expected_size_ = std::max(expected_size_, end_offset);
   last_write_end_offset_ = end_offset;
   if (!may_keep_size) {
@@ -72,6 +73,10 @@ bool KernelAttributes::record_write(uint64_t end_offset, TimePoint now) {
   }
   add_possible_size(end_offset);
   return false;
+}
+
+void KernelAttributes::record_extending_writes() {
+  if (std::exchange(has_extending_write_, false)) record_change();
 }
 
 void KernelAttributes::record_buffered_commit(const WriteResult& result, TimePoint now) {

@@ -32,6 +32,9 @@ class KernelAttributes {
   // Records a reply after which the kernel raises its size to `end_offset`.
   // Returns false if it may not, which counts as a change.
   bool record_write(uint64_t end_offset, TimePoint now);
+  // The kernel raises its size only when such a write returns, after any page fault. So this counts
+  // the writes that have extended the file since its last call as a change.
+  void record_extending_writes();
   // Records the acknowledgement of buffered writes, whose replies came earlier.
   void record_buffered_commit(const WriteResult& result, TimePoint now);
   // Returns whether `attributes`, which were requested at `request_time`, precede such a commit.
@@ -93,7 +96,7 @@ class KernelAttributes {
                     size_before_truncation_, truncation_overlap_end_time_, possible_sizes_,
                     replaced_sequence_number_, last_write_end_offset_, min_link_count_,
                     change_count_, confirmed_count_, unconditional_reply_, owner_ids_, min_size_,
-                    inflation_change_count_, has_appender_, seek_time_);
+                    inflation_change_count_, has_appender_, seek_time_, has_extending_write_);
   }
 
  private:
@@ -132,6 +135,7 @@ class KernelAttributes {
   // Since the file last had no writer, it was opened with O_APPEND or has had an append.
   bool has_appender_ = true;
   TimePoint seek_time_;
+  bool has_extending_write_ = false;
   // The last one. A takeover waits for all buffered writes and all queries.
   WriteResult buffered_commit_;
   TimePoint buffered_commit_time_;

@@ -112,7 +112,7 @@ struct MountNode {
   bool may_be_temporary = false;
   std::string symlink_target;
   KernelAttributes kernel_attributes;
-  // Until then, the kernel may have an ACL that has been replaced.
+  // Until then, the kernel may have an ACL that has been replaced. A file's refresh evicts it.
   TimePoint stale_acl_expiry;
   DentryState dentry;
   CreationPredictor creation_predictor;

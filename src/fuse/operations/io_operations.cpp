@@ -276,6 +276,26 @@ Task<Result<void>> write_unless_queue_is_late(KernelRequest& request, WriteArgum
   co_return co_await request.run_attempts<write_atomically>(std::move(write));
 }
 
+// Returns by how much an inflated size has raised the kernel's offset of `append`.
+// Errors: kInterrupted if the kernel would store that offset in the descriptor.
+Task<Result<uint64_t>> start_append(MountContext& context, std::shared_ptr<MountNode> node,
+                                    const SystemCall& call, const MatchedWrite& append) {
+  KernelAttributes& attributes = node->kernel_attributes;
+  attributes.set_has_appender(true);
+  context.open_file_updater.update_pause_guard(*node);
+  if (!attributes.is_inflated_offset(append.range.begin)) co_return 0;
+  if (!append.request.follows_append) context.attribute_refresher.record_inode_lock(*node);
+  if (append.match.kind == WriteKind::kAppend &&
+      keeps_file_offset(call, append.request, append.match)) {
+    co_return append.range.begin - attributes.get_expected_size();
+  }
+  // Only an error leaves the descriptor's offset unchanged. The program's repetition gets the exact
+  // size, because the size of an appender's file is not inflated again.
+  std::ignore = co_await context.attribute_refresher.end_size_inflation(node);
+  co_return make_error(ErrorCode::kInterrupted,
+                       "the append began while the file's watch was expired");
+}
+
 // Writes the request together with the rest of its call, and advances `split.written_offset`.
 Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
                               TransferRequest transfer,
@@ -340,15 +360,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   write.offset = plan.offset;
   write.may_be_buffered &= plan.may_be_buffered;
   if (!is_overwrite) {
-    write.kernel_offset = split.written_offset;
-    node->kernel_attributes.set_has_appender(true);
-    context.open_file_updater.update_pause_guard(*node);
-    if (node->kernel_attributes.is_inflated_offset(write.kernel_offset)) {
-      std::ignore = co_await context.attribute_refresher.end_size_inflation(node);
-      // A repetition would have the same offset.
-      co_return make_error(ErrorCode::kAborted,
-                           "the append began while the file's watch was expired");
-    }
+    QFS_CO_ASSIGN_OR_RETURN(split.size_excess, co_await start_append(context, node, call, matched));
+    write.kernel_offset = split.written_offset - split.size_excess;
   }
   // An append holds its ticket across the attempts.
   if (is_overwrite) ticket.reset();
@@ -363,6 +376,8 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
   if (!is_overwrite && last_append)
     last_append->allows_next_part = result || call.is_synchronous_write();
   if (result) split.written_offset = end_offset;
+  if (result && split.size_excess > 0)
+    context.attribute_refresher.record_inflating_write(node, end_offset);
   if (has_error(result, ErrorCode::kNotSupported)) {
     co_await run_with_deadline(update_kernel_size(context, node), start_time + kSizeUpdateTimeout);
   }
@@ -370,8 +385,9 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
 }
 
 // The kernel splits a large call into requests. The first one commits the data of all, so that the
-// call is atomic. Returns how many bytes of this request are written.
-Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write, int file_flags) {
+// call is atomic. Returns the range of this request that is written, at the kernel's offset without
+// any inflation.
+Task<Result<Range>> write_request(KernelRequest& request, WriteArguments write, int file_flags) {
   MountContext& context = request.get_context();
   const std::shared_ptr<MountNode> node = context.open_files.at(write.open_handle).node;
   const std::shared_ptr<WriteSequencer> sequencer = node->writes.sequencer;
@@ -393,7 +409,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
   if (const std::shared_ptr<WriteSequencer::Group> group = co_await ticket->wait_until_first()) {
     co_await group->finished.wait();
     QFS_CO_RETURN_IF_ERROR(group->get_result());
-    co_return write.data.size();
+    co_return Range{write.offset, transfer.get_end_offset()};
   }
 
   OpenFile::SplitWrite split =
@@ -412,7 +428,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
       if (split.written_offset == write.offset) co_return Failure(result.error());
       context.failed_write_log.record_failure(request.get_origin(), result.error());
       context.client.get_writer_registry().record_failed_write(node->handle);
-      co_return split.written_offset - write.offset;
+      co_return Range{write.offset - split.size_excess, split.written_offset - split.size_excess};
     }
   }
   if (split.next_offset < split.end_offset) {
@@ -430,7 +446,7 @@ Task<Result<size_t>> write_request(KernelRequest& request, WriteArguments write,
                                .next_offset = split.next_offset,
                                .written_offset = split.written_offset});
   }
-  co_return write.data.size();
+  co_return Range{write.offset - split.size_excess, split.next_offset - split.size_excess};
 }
 
 // `write.offset` is the offset in the request, also for an append.
@@ -480,7 +496,9 @@ KernelRequest::Handler write_or_append(KernelRequest& request, WriteArguments wr
     if (write.data.empty()) co_return co_await reply_to_write(request, write, 0);
   }
   const bool is_size_inflated = node->kernel_attributes.is_size_inflated();
-  QFS_CO_ASSIGN_OR_RETURN(const size_t length, co_await write_request(request, write, file_flags));
+  QFS_CO_ASSIGN_OR_RETURN(const Range written, co_await write_request(request, write, file_flags));
+  const size_t length = written.get_length();
+  write.offset = written.begin;
   // An asynchronous write does not raise the size if it was within it at its submission.
   if (is_size_inflated && node->writes.has_asynchronous_writes && length > 0) {
     AttributeRefresher& refresher = request.get_context().attribute_refresher;

@@ -401,13 +401,8 @@ Task<Result<FileAttributes>> OpenFileUpdater::load_attributes(const FileState& f
   }
   if (const std::shared_ptr<MountNode> node = context_.nodes.find_node(handle)) {
     record_attributes(context_, *node, attributes, request_time);
-    // Another client's append can end at the same offset as a buffered write, and so record no
-    // change. But the kernel has that size only when the write returns, after any page fault.
-    const std::shared_ptr<WriteBuffer> buffer = node->write_buffer.lock();
-    if (attributes.size > file.attributes.size && buffer &&
-        (!buffer->is_empty() ||
-         node->kernel_attributes.lacks_buffered_commit(attributes, request_time)))
-      node->kernel_attributes.record_change();
+    // Another client's write can end at or below the end of a local one, and so record no change.
+    node->kernel_attributes.record_extending_writes();
   }
   co_return attributes;
 }

@@ -101,10 +101,10 @@ Result<void> Predecessor::check_options(const MountOptions& options) const {
       options.device_minor == options_.device_minor) {
     return {};
   }
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the options '{}' differ from the mount's '{}' in more than hard, writeback and nopoll",
-      options.text, options_.text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the options '{}' differ from the mount's '{}' in more than hard, writeback, "
+                    "nopoll and samba",
+                    options.text, options_.text);
 }
 
 Result<void> Predecessor::accept_mount(const std::string& mount_point) {

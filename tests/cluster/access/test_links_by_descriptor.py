@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from known_issue import KnownIssue, check_known_issue
 from mount_support import add_mount, open_descriptor
 from test_acls import ACCESS_ACL, call_as_user, make_acl
 
@@ -26,25 +25,27 @@ def link_descriptor(descriptor, path):
         raise OSError(ctypes.get_errno(), "linkat")
 
 
-@pytest.mark.parametrize("link_path", [
-    "directory/link",
-    # Any earlier refresh on that mount avoids the issue.
-    pytest.param("link", marks=pytest.mark.xfail(
-        raises=KnownIssue, strict=False, reason="known issue link-with-old-mode")),
-])
-def test_link_by_descriptor_is_refused_after_the_removal_of_an_acl(start_cluster, link_path):
+@pytest.mark.parametrize("is_granted", [False, True])
+@pytest.mark.parametrize("link_path", ["directory/link", "link"])
+def test_link_by_descriptor_follows_the_change_of_an_acl(start_cluster, link_path, is_granted):
+    def set_access(has_access):
+        if has_access:
+            os.setxattr(path, ACCESS_ACL, make_acl(6, other_permissions=6))
+        else:
+            os.removexattr(path, ACCESS_ACL)
+        path.chmod(0o666 if has_access else 0o600)
+
     cluster = start_cluster(node_count=14)
     remote = cluster.mounts[0]
     (remote / "directory").mkdir()
     for directory in (remote, remote / "directory"):
         directory.chmod(0o777)
     (path := remote / "file").touch()
-    os.setxattr(path, ACCESS_ACL, make_acl(6, other_permissions=6))
-    path.chmod(0o666)
+    set_access(True)
+    set_access(not is_granted)
+    # Only the first refresh of a mount needs the lock of its root.
     with add_mount(cluster) as (root, _), open_descriptor(root / "file", os.O_PATH) as descriptor:
-        os.removexattr(path, ACCESS_ACL)
-        path.chmod(0o600)
+        set_access(is_granted)
         result = call_as_user(USER_ID, root, lambda: link_descriptor(descriptor, link_path))
-    assert result in (None, errno.errorcode[errno.EPERM])
-    assert (remote / link_path).exists() == (result is None)
-    check_known_issue(result is not None, "a user without access has linked the file")
+    assert result == (None if is_granted else errno.errorcode[errno.EPERM])
+    assert (remote / link_path).exists() == is_granted

@@ -13,7 +13,7 @@ import pytest
 
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import REPOSITORY_DIRECTORY, kill_process, wait_until
-from mount_support import add_mount
+from mount_support import add_mount, pause_mount
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 
@@ -159,13 +159,14 @@ def test_listing_is_complete_after_an_outage(start_cluster):
         assert set(re.findall(r"frame\d+", listing.result().stdout)) == names
 
 
-def test_abandoned_upload_is_not_applied_after_an_outage(start_cluster):
+@pytest.mark.parametrize("pauses_mount", [False, True])
+def test_abandoned_upload_is_not_applied_after_an_outage(start_cluster, pauses_mount):
     cluster = start_cluster(node_count=14)
     frame = cluster.mounts[0] / "frame"
     frame.write_text("farm")
     os.chown(frame, USER_IDS["artist"], USER_IDS["artist"])
     node_indexes = range(cluster.node_count)
-    with add_mount(cluster, *MOUNT_OPTIONS) as (root, _), run_samba(root) as server, \
+    with add_mount(cluster, *MOUNT_OPTIONS) as (root, pid), run_samba(root) as server, \
             ThreadPoolExecutor() as executor, subprocess.Popen(
                 server.make_command("smbclient", "artist"), cwd=server.directory, text=True,
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as client:
@@ -173,12 +174,14 @@ def test_abandoned_upload_is_not_applied_after_an_outage(start_cluster):
         print("!touch is_connected", file=client.stdin, flush=True)
         wait_until((server.directory / "is_connected").exists)
         smbd_pid = wait_until(server.find_connection_pid)
-        cluster.pause_nodes(node_indexes)
-        try:
+        with contextlib.ExitStack() as stack:
+            if pauses_mount:
+                stack.enter_context(pause_mount(pid))
+            else:
+                cluster.pause_nodes(node_indexes)
+                stack.callback(cluster.resume_nodes, node_indexes)
             local_write = executor.submit((root / "log").write_text, "local job")
             output = client.communicate("put source frame\n", timeout=120)[0]
-        finally:
-            cluster.resume_nodes(node_indexes)
         assert "NT_STATUS_IO_TIMEOUT" in output
         wait_until(lambda: not Path(f"/proc/{smbd_pid}/exe").exists(), description="smbd to exit")
         assert frame.read_text() == "farm"
@@ -188,26 +191,25 @@ def test_abandoned_upload_is_not_applied_after_an_outage(start_cluster):
         assert frame.read_text() == "workstation"
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue smb-open-of-replaced-file")
-def test_smb_client_opens_a_file_that_another_mount_replaces(shared_directories):
+def test_smb_client_opens_a_file_that_another_mount_replaces(shared_cluster, shared_directories):
     def replace_file():
         (shared_directories[1] / "next").write_text("frame")
         (shared_directories[1] / "next").rename(shared_directories[1] / "frame")
 
     shared_directories[0].chmod(0o755)
     replace_file()
-    with run_samba(shared_directories[0]) as server, ThreadPoolExecutor() as executor:
+    with add_mount(shared_cluster, *MOUNT_OPTIONS) as (root, _), \
+            run_samba(root / shared_directories[0].name) as server, \
+            ThreadPoolExecutor() as executor:
         download = executor.submit(
-            server.run_client, "smbclient", "artist", "-c", "get frame copy;" * 100)
+            server.run_client, "smbclient", "artist", "-c", "get frame copy;" * 300)
         while not download.done():
             replace_file()
             time.sleep(0.02)
         output = download.result().stdout
-        statuses = re.findall(r"NT_STATUS_(\w+)", output)
-        assert set(statuses) <= {"OBJECT_NAME_NOT_FOUND"}, output
+        assert re.findall(r"NT_STATUS_(\w+)", output) == []
         assert server.get_error("artist", "get frame copy") is None
         assert (server.directory / "copy").read_text() == "frame"
-        check_known_issue(not statuses, f"{len(statuses)} of 100 opens did not find the file")
 
 
 @pytest.mark.xfail(raises=KnownIssue, strict=True, reason="known issue gateway-overwrite-of-frame")

@@ -2,7 +2,6 @@
 
 import contextlib
 import ctypes
-import errno
 import mmap
 import os
 import resource
@@ -21,7 +20,7 @@ from history_checker import system_calls
 from history_checker.network import Network, can_create_namespace, get_client_group, get_node_group
 from known_issue import KnownIssue, check_known_issue
 from local_cluster import wait_until
-from mount_support import add_mount, expect_errno, open_descriptor
+from mount_support import add_mount, open_descriptor
 from test_file_watches import write_until_acknowledged
 from test_page_writes import map_file
 
@@ -136,9 +135,10 @@ def read_writable_file(mount):
 
     with mount.drop_packets():
         wait_until(lambda: read_kernel_size(descriptor) > 4)
-        with expect_errno(errno.EIO):
-            os.pwritev(descriptor, [b"?"], -1, os.RWF_APPEND)
-    os.pwritev(descriptor, [b"!"], -1, os.RWF_APPEND)
+        # Python repeats the call after EINTR.
+        append = mount.executor.submit(os.pwritev, descriptor, [b"!"], -1, os.RWF_APPEND)
+        wait_until(lambda: append.done() or read_kernel_size(descriptor) == 4)
+    assert append.result(60) == 1
     assert os.lseek(descriptor, 0, os.SEEK_CUR) == 5
     assert mount.remote_path.read_bytes() == b"data!"
 

@@ -4,16 +4,11 @@ import mmap
 import os
 import time
 
-import pytest
-
-from known_issue import KnownIssue, check_known_issue
 from mount_support import FORK_CONTEXT, join_processes, open_descriptor, start_process
 from test_file_watches import LONG_TIMEOUT_SETTINGS, count_readable_bytes
 
 RECORD = b"record\n"
 ROUND_COUNT = 200
-# kUpdatePollInterval plus kPageLockTimeout. A faster write has waited for a verified size.
-MIN_UNVERIFIED_SECONDS = 0.04
 
 
 def read_mapping(path, is_finished):
@@ -64,14 +59,11 @@ def list_short_sizes(start_cluster, is_buffered, append_flag):
     return short_sizes
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue short-size-beside-write")
 def test_size_includes_an_append_beside_a_buffered_one_of_equal_length(start_cluster):
     short_sizes = list_short_sizes(start_cluster, is_buffered=True, append_flag=os.O_APPEND)
-    assert [size for size, duration in short_sizes if duration < MIN_UNVERIFIED_SECONDS] == []
-    check_known_issue(not short_sizes, f"short sizes and durations: {short_sizes}")
+    assert short_sizes == []
 
 
-@pytest.mark.xfail(raises=KnownIssue, strict=False, reason="known issue short-size-beside-write")
 def test_size_includes_a_write_beside_an_unbuffered_one_of_the_same_range(start_cluster):
     short_sizes = list_short_sizes(start_cluster, is_buffered=False, append_flag=0)
-    check_known_issue(not short_sizes, f"short sizes and durations: {short_sizes}")
+    assert short_sizes == []
