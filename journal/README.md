@@ -167,6 +167,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A plain AIO write to a growing file can be refused (not fixed)](bugs/aio-overwrite-refused.md)
 - [Anomalies of old load runs (not reproduced)](bugs/anomalies-of-old-load-runs.md)
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
+- [A hard mount gave `EIO` for a file's first append](bugs/append-at-inflated-size.md)
 - [`stat` returned an old mode after the ctime had decreased](bugs/attributes-ordered-by-ctime.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)
@@ -330,7 +331,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [`link` of a live file gave `ENOENT`](bugs/link-of-live-file-enoent.md)
 - [`link` of a write-once file gave `ENOENT` while it was rendered again](bugs/link-of-rewritten-frame.md)
 - [A `link` into the mount's root took 2 s without a fault](bugs/link-waits-for-its-own-lock.md)
-- [A link by descriptor into the root is checked against the old mode](bugs/link-with-old-mode.md)
+- [A link by descriptor into the root was checked against the old mode](bugs/link-with-old-mode.md)
 - [A listing through an NFS server omitted files during a cleanup](bugs/listing-offsets.md)
 - [A listing brought back a file that the same mount had deleted](bugs/listing-restores-deleted-file.md)
 - [Jobs wrote to the local directory under the mount point](bugs/local-directory-at-boot.md)
@@ -536,7 +537,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Writes are unknown while five voters need over 1 s per sync (reduced, open)](bugs/slow-quorum-leaves-writes-unknown.md)
 - [One slow voter prevented every election](bugs/slow-voter-prevents-election.md)
 - [A busy mount's kernel kept old sizes, for ever after a lost notification](bugs/slow-watcher-skipped.md)
-- [An SMB open misses a file that a rename replaces (open)](bugs/smb-open-of-replaced-file.md)
+- [An SMB open missed a file that a rename replaces](bugs/smb-open-of-replaced-file.md)
 - [`.snapshots` exposed files that were never readable](bugs/snapshot-exposes-private-files.md)
 - [A snapshot gave a moved directory its old parent](bugs/snapshot-kept-old-parent.md)
 - [A copy of a snapshot split a hard link](bugs/snapshot-splits-hard-link.md)

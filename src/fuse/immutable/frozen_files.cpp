@@ -11,7 +11,7 @@ namespace {
 
 // Ganesha opens each file of a listing for its attributes, and one error fails the whole listing.
 bool is_server_listing(const MountContext& context, pid_t thread_id) {
-  return std::ranges::any_of(context.open_directories, [&](const auto& entry) {
+  return std::ranges::any_of(context.listings.open_directories, [&](const auto& entry) {
     const auto& ids = entry.second->server_thread_and_node_ids;
     return ids && ids->first == thread_id;
   });

@@ -22,7 +22,7 @@ constexpr size_t kMaxCallCount = 4096;
 
 // The thread has a request in progress.
 bool has_write_permission(MountContext& context, pid_t thread_id, const FileAttributes& file) {
-  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+  return std::ranges::any_of(context.requests.pending, [&](const KernelRequest::Link& link) {
     const fuse_ctx& caller = link.request->get_caller();
     return caller.pid == thread_id && may_write_file(caller, file);
   });

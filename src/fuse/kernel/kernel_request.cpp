@@ -112,7 +112,7 @@ bool is_samba_thread(pid_t thread_id) {
 void record_stall(MountContext& context, uint32_t opcode, TimePoint start_time) {
   // These can last that long without an outage.
   if (!context.options.is_hard || opcode == FUSE_SETLKW || opcode == FUSE_COPY_FILE_RANGE) return;
-  context.stall_monitor.record_wait(start_time);
+  context.requests.stall_monitor.record_wait(start_time);
 }
 
 bool is_cluster_failure(const Error& error) {
@@ -130,7 +130,7 @@ Task<Result<void>> wait_for_connection(MountContext& context) {
   const InodeId root_inode_id = context.client.get_root_inode_id();
   context.nodes.get_node(FUSE_ROOT_ID)->handle.inode_id = root_inode_id;
   context.session.set_root_inode_id(root_inode_id);
-  context.is_connected = true;
+  context.lifecycle.is_connected = true;
   co_return Result<void>{};
 }
 
@@ -160,8 +160,8 @@ KernelRequest::KernelRequest(fuse_req_t raw_request)
     lock_message_ = context_.session.get_request_bytes();
   }
   link_.request = this;
-  context_.pending_requests.push_back(link_);
-  context_.request_counter.Increment();
+  context_.requests.pending.push_back(link_);
+  context_.requests.counter.Increment();
 }
 
 KernelRequest& KernelRequest::create(fuse_req_t raw_request) {
@@ -173,7 +173,8 @@ void KernelRequest::start_handler(Handler handler) {
   if (context_.options.is_hard) {
     runtime_.schedule_at(*this, start_time_ + kUninterruptedPollInterval);
   } else if (follows_timeout()) {
-    const std::optional<EntryKey>& failed_entry = context_.recent_timeouts.at(node_id_).entry;
+    const std::optional<EntryKey>& failed_entry =
+        context_.requests.recent_timeouts.at(node_id_).entry;
     if (!failed_entry || failed_entry == entry_) {
       return abort_handler({ErrorCode::kUnavailable, "a request on the inode has just timed out"});
     }
@@ -197,9 +198,9 @@ void KernelRequest::start_interruptible_handler(Handler handler) {
 Task<void> KernelRequest::cancel_for_blocked_write(std::shared_ptr<MountNode> node,
                                                    KernelLock lock) {
   // The kernel repeats a failed page read, and can get the page's lock again before the write.
-  const auto timeout = context_.recent_timeouts.find(node->node_id);
-  const bool is_repetition =
-      timeout != context_.recent_timeouts.end() && timeout->second.breaker.is_open(start_time_);
+  const auto timeout = context_.requests.recent_timeouts.find(node->node_id);
+  const bool is_repetition = timeout != context_.requests.recent_timeouts.end() &&
+                             timeout->second.breaker.is_open(start_time_);
   co_await wait_for_blocked_write(context_, node, context_.nodes.get_inode_id(node_id_), lock,
                                   is_repetition ? 0s : get_blocking_timeout(context_));
   // The fault is that of a page which only the expiry has dropped. A failure would kill its
@@ -233,7 +234,7 @@ void KernelRequest::prepare_read_reply() const {
 }
 
 Result<void> KernelRequest::reply_unreachable_mount() const {
-  context_.failed_request_log.record_failure(
+  context_.logs.failed_requests.record_failure(
       get_origin(), {ErrorCode::kUnavailable, "the mount is detached from its path, or covered"});
   fuse_reply_err(raw_request_, ENOTCONN);
   return {};
@@ -251,7 +252,7 @@ RequestOrigin KernelRequest::get_origin() const {
 KernelRequest::Handler KernelRequest::run_after_gateway_check(Handler attempt) {
   if (context_.nfs_gateway.has_isolation_monitor())
     QFS_CO_RETURN_IF_ERROR(context_.nfs_gateway.check_change(caller_.pid));
-  if (context_.stall_monitor.follows_stall(start_time_) && is_samba_thread(caller_.pid)) {
+  if (context_.requests.stall_monitor.follows_stall(start_time_) && is_samba_thread(caller_.pid)) {
     // After EAGAIN, smbd would repeat an open by itself.
     co_return make_error(ErrorCode::kIoError,
                          "the SMB client may have abandoned this change after a stall of {} s",
@@ -268,7 +269,7 @@ bool KernelRequest::should_retry(const Error& error) {
     return false;
   }
   if (!std::exchange(is_repeated_, true)) {
-    context_.repeated_request_log.record_failure(get_origin(), error);
+    context_.logs.repeated_requests.record_failure(get_origin(), error);
   }
   return true;
 }
@@ -281,9 +282,9 @@ void KernelRequest::reply_error(const Error& error) {
         context_.nodes.get_node(node_id_)->handle);
   }
   if (opcode_ == FUSE_WRITE || write_origin_) {
-    context_.failed_write_log.record_failure(get_origin(), error);
+    context_.logs.failed_writes.record_failure(get_origin(), error);
   } else if (opcode_ != FUSE_RELEASE && is_cluster_failure(error)) {
-    context_.failed_request_log.record_failure(get_origin(), error);
+    context_.logs.failed_requests.record_failure(get_origin(), error);
   }
   if (opcode_ == FUSE_READ) prepare_read_reply();
   const bool would_detach_mount =
@@ -319,8 +320,8 @@ bool KernelRequest::refuse_unauthorized_change() {
 }
 
 bool KernelRequest::follows_timeout() const {
-  const auto found = context_.recent_timeouts.find(node_id_);
-  return found != context_.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
+  const auto found = context_.requests.recent_timeouts.find(node_id_);
+  return found != context_.requests.recent_timeouts.end() && may_hold_inode_lock(opcode_) &&
          found->second.thread_id != get_caller().pid &&
          found->second.breaker.is_open(runtime_.get_time()) && !continues_split_write(context_);
 }
@@ -334,9 +335,9 @@ void KernelRequest::record_timeout() {
 
 void KernelRequest::open_breaker(fuse_ino_t node_id, std::optional<EntryKey> entry) {
   const TimePoint now = runtime_.get_time();
-  absl::erase_if(context_.recent_timeouts,
+  absl::erase_if(context_.requests.recent_timeouts,
                  [now](const auto& entry) { return !entry.second.breaker.is_open(now); });
-  MountContext::Timeout& timeout = context_.recent_timeouts[node_id];
+  RequestState::Timeout& timeout = context_.requests.recent_timeouts[node_id];
   timeout.thread_id = caller_.pid;
   timeout.entry = entry;
   timeout.breaker.record_failure(now);
@@ -367,11 +368,11 @@ Task<void> KernelRequest::run_handler(Handler handler) {
   Result<void> result;
   if (needs_inspectable_caller(opcode_, node_id_)) {
     result = co_await context_.caller_inspector.verify_caller(caller_.pid);
-    if (!result) context_.failed_request_log.record_failure(get_origin(), result.error());
+    if (!result) context_.logs.failed_requests.record_failure(get_origin(), result.error());
   }
   // See is_dead_mount().
   const bool needs_cluster = opcode_ != FUSE_GETXATTR || name_ != "system.quorumfs";
-  if (result && needs_cluster && !context_.is_connected)
+  if (result && needs_cluster && !context_.lifecycle.is_connected)
     result = co_await wait_for_connection(context_);
   if (result && !refuse_unauthorized_change()) result = co_await handler;
   record_mutation(context_, opcode_);

@@ -27,7 +27,7 @@ namespace quorumfs {
 // mutations may be one that cannot be repeated.
 class KernelRequest final : private WorkItem {
  public:
-  // An element of MountContext::pending_requests.
+  // An element of RequestState::pending.
   struct Link : ListHook {
     KernelRequest* request = nullptr;
   };

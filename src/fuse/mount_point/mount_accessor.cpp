@@ -36,7 +36,7 @@ std::set<pid_t> MountAccessor::list_caller_ids(fuse_ino_t node_id) const {
   const auto add_thread = [&](pid_t thread_id) {
     if (thread_id != 0 && thread_ids.size() < kMaxCallerCount) thread_ids.insert(thread_id);
   };
-  for (const KernelRequest::Link& link : context_.pending_requests)
+  for (const KernelRequest::Link& link : context_.requests.pending)
     add_thread(link.request->get_caller().pid);
   for (const auto& [open_handle, file] : context_.open_files) {
     if (file.node->node_id == node_id) add_thread(file.origin.thread_id);

@@ -28,7 +28,7 @@ timespec to_timespec(int64_t time_ns) {
 
 double get_cache_seconds(MountContext& context, const FileAttributes& attributes,
                          TimePoint fetch_time) {
-  if (context.is_handing_over) return 0;
+  if (context.lifecycle.is_handing_over) return 0;
   const TimePoint expiry =
       std::max(attributes.lease_expiry, fetch_time + context.options.attribute_timeout);
   return std::max(to_seconds(expiry - context.get_time()), 0.0);
@@ -54,7 +54,7 @@ Task<SystemCall> read_call_after_wakeup(MountContext& context, pid_t thread_id) 
 // link(2) into the root. That caller then checks the permissions by its reply alone.
 bool may_getattr_block_refresh(const MountContext& context, const MountNode& node) {
   return context.attribute_refresher.needs_root_lock() &&
-         std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+         std::ranges::any_of(context.requests.pending, [&](const KernelRequest::Link& link) {
            return link.request->is_getattr_of(node.node_id);
          });
 }

@@ -109,7 +109,7 @@ Task<void> DirectoryRelocator::wait_for_relocation(Relocation& relocation) {
     const Duration next_time = relocation.blocked_time + kBlockingPollInterval;
     if (co_await relocation.finished.wait(loop_.get_time() + kBlockingPollInterval)) break;
     if (*relocation.has_reached_kernel &&
-        std::ranges::none_of(context_.pending_requests, is_own_request)) {
+        std::ranges::none_of(context_.requests.pending, is_own_request)) {
       relocation.blocked_time = std::max(relocation.blocked_time, next_time);
     }
   }

@@ -23,7 +23,7 @@ Task<bool> refresh_link_count(MountContext& context, std::shared_ptr<MountNode> 
 }
 
 void remove_expired_repetitions(MountContext& context) {
-  absl::erase_if(context.repeated_root_calls, [&](const auto& entry) {
+  absl::erase_if(context.repetitions.root_calls, [&](const auto& entry) {
     return entry.second.time + kRepetitionTimeout < context.get_time();
   });
 }
@@ -35,14 +35,14 @@ Task<Result<void>> store_link_count(KernelRequest& request, std::shared_ptr<Moun
   const KernelAttributes& attributes = node->kernel_attributes;
   if (attributes.is_confirmed(attributes.get_change_count())) co_return {};
   remove_expired_repetitions(context);
-  const auto call = context.repeated_root_calls.find(request.get_caller().pid);
+  const auto call = context.repetitions.root_calls.find(request.get_caller().pid);
   const bool may_repeat =
-      may_hold_root_lock && (call == context.repeated_root_calls.end() || call->second.node);
+      may_hold_root_lock && (call == context.repetitions.root_calls.end() || call->second.node);
   if (!may_repeat || !context.attribute_refresher.needs_root_lock()) {
     const bool is_stored = co_await refresh_link_count(context, node);
     if (is_stored || !may_repeat) co_return {};
   }
-  context.repeated_root_calls[request.get_caller().pid] = {node, context.get_time()};
+  context.repetitions.root_calls[request.get_caller().pid] = {node, context.get_time()};
   context.session.discard_earlier_attribute_replies(FUSE_ROOT_ID);
   co_return make_error(ErrorCode::kFileGone, "a refresh needs the lock of the root directory");
 }
@@ -129,7 +129,7 @@ Task<Result<void>> restore_link_count(KernelRequest& request, std::shared_ptr<Mo
 
 Task<bool> prepare_repeated_root_call(KernelRequest& request) {
   MountContext& context = request.get_context();
-  auto& calls = context.repeated_root_calls;
+  auto& calls = context.repetitions.root_calls;
   const pid_t thread_id = request.get_caller().pid;
   if (const auto call = calls.find(thread_id); call != calls.end() && call->second.node) {
     const std::shared_ptr<MountNode> node = std::exchange(call->second.node, nullptr);

@@ -91,7 +91,7 @@ Task<Result<FileAttributes>> truncate_replacement(KernelRequest& request, const 
 // once. Returns whether this is that repetition. It must succeed, and the descriptor's writes then
 // fail.
 bool limit_stale_opens(KernelRequest& request, const MountNode& node, bool is_file_gone) {
-  auto& stale_opens = request.get_context().stale_opens;
+  auto& stale_opens = request.get_context().repetitions.stale_opens;
   if (stale_opens.erase(request.get_caller().pid) > 0) return true;
   if (is_file_gone) {
     if (stale_opens.size() >= kMaxStaleOpenerCount) stale_opens.clear();
@@ -129,10 +129,10 @@ Task<Result<FileAttributes>> apply_attribute_changes(KernelRequest& request, con
   if (has_descriptor) co_return attributes;
   const bool is_file_gone = has_error(attributes, ErrorCode::kFileGone);
   if (!is_file_gone) discard_change_lookup(request);
-  if (is_file_gone && changes.size == 0) context.last_stale_entry = node.dentry.key;
-  const auto stale_open = context.stale_opens.find(request.get_caller().pid);
+  if (is_file_gone && changes.size == 0) context.repetitions.last_stale_entry = node.dentry.key;
+  const auto stale_open = context.repetitions.stale_opens.find(request.get_caller().pid);
   const bool follows_repeated_lookup = changes.size == 0 && !follows_lookup &&
-                                       stale_open != context.stale_opens.end() &&
+                                       stale_open != context.repetitions.stale_opens.end() &&
                                        stale_open->second.node_id == node.node_id;
   if (!follows_lookup && changes.size == 0) {
     follows_lookup = limit_stale_opens(request, node, is_file_gone);

@@ -204,7 +204,7 @@ KernelRequest::Handler change_attributes(KernelRequest& request, fuse_ino_t node
   QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, co_await change);
   record_attributes(context, *node, attributes, request_time);
   // The truncation would have discarded the lost writes too.
-  if (changes.size == 0) context.unreported_write_errors.erase(node->handle);
+  if (changes.size == 0) context.writes.unreported_errors.erase(node->handle);
   co_await context.attribute_refresher.wait_for_sent_attributes(*node);
   // The kernel keeps the truncated pages if a later change has restored its size.
   if (changes.size && node->kernel_attributes.get_latest().size != *changes.size) {

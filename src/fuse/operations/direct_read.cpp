@@ -32,7 +32,7 @@ Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
     reader.call = co_await inspector.read_system_call(thread_id);
   }
   if (may_be_asynchronous(reader.call, read))
-    context.last_asynchronous_read_time = context.get_time();
+    context.reads.last_asynchronous_time = context.get_time();
   QFS_CO_RETURN_IF_ERROR(co_await check_read_offset(inspector, reader.call, read));
   co_return reader;
 }
@@ -42,7 +42,7 @@ Task<Result<ReadingCall>> inspect_reader(MountContext& context, pid_t thread_id,
 Result<void> check_short_read(MountContext& context, const SystemCall& call,
                               const TransferRequest& read) {
   if (!call.is_running_io_uring() || takes_asynchronous_path(read)) return {};
-  auto& remainders = context.short_read_remainders;
+  auto& remainders = context.reads.short_remainders;
   const auto remainder = remainders.extract(call.thread_id);
   if (read.data.empty()) return {};
   if (remainder && remainder.mapped() == std::tuple(read.inode_id, read.offset, read.read_length))
@@ -64,7 +64,7 @@ KernelRequest::Handler reply_to_direct_read(KernelRequest& request, TransferRequ
                                             Task<Result<Buffer>> fetch) {
   MountContext& context = request.get_context();
   const pid_t thread_id = request.get_caller().pid;
-  MappedBufferWriter buffer_writer(context.reading_threads, thread_id);
+  MappedBufferWriter buffer_writer(context.reads.thread_states, thread_id);
   co_await buffer_writer.wait_for_earlier_copy();
   read.uses_async_dio = context.session.uses_async_dio();
   std::optional<Result<ReadingCall>> inspection;

@@ -12,12 +12,12 @@ void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   MountContext& context = KernelSession::get_context(request);
   file->fh = context.next_open_handle++;
   if (fuse_reply_open(request, file) == 0) {
-    context.open_directories[file->fh] = std::make_shared<OpenDirectory>();
+    context.listings.open_directories[file->fh] = std::make_shared<OpenDirectory>();
   }
 }
 
 void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-  KernelSession::get_context(request).open_directories.erase(file->fh);
+  KernelSession::get_context(request).listings.open_directories.erase(file->fh);
   fuse_reply_err(request, 0);
 }
 
@@ -53,7 +53,7 @@ Task<Result<size_t>> seek_to_offset(const MountContext& context, InodeId directo
     directory = {};
     co_return size_t{0};
   }
-  Result<std::string> found_name = context.directory_offsets.find_name(directory_id, offset);
+  Result<std::string> found_name = context.listings.offsets.find_name(directory_id, offset);
   if (!found_name && DirectoryOffsetTable::is_portable_offset(offset) &&
       context.nfs_gateway.is_active())
     found_name = co_await search_for_name(context.client, directory_id, offset);
@@ -70,7 +70,7 @@ Task<Result<void>> load_entries(MountContext& context, InodeId directory_id,
   Client& client = context.client;
   std::vector<OpenDirectory::Entry>& entries = directory.entries;
   const auto add_entry = [&](OpenDirectory::Entry entry) {
-    entry.offset = context.directory_offsets.add_entry(directory_id, entry.name);
+    entry.offset = context.listings.offsets.add_entry(directory_id, entry.name);
     if (directory.server_thread_and_node_ids)
       entry.offset = DirectoryOffsetTable::make_portable_offset(entry.offset, entry.name);
     directory.next_indexes_by_offset[entry.offset] = entries.size() + 1;
@@ -135,7 +135,7 @@ template <Listing kListing>
 KernelRequest::Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id,
                                       size_t buffer_size, off_t offset, fuse_file_info file) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<OpenDirectory> directory = context.open_directories.at(file.fh);
+  const std::shared_ptr<OpenDirectory> directory = context.listings.open_directories.at(file.fh);
   const InodeId directory_id = context.nodes.get_inode_id(node_id);
   QFS_CO_ASSIGN_OR_RETURN(size_t index,
                           co_await seek_to_offset(context, directory_id, *directory, offset));
@@ -191,7 +191,7 @@ std::optional<std::pair<FileAttributes, TimePoint>> find_listed_entry(const Moun
                                                                       fuse_ino_t parent_id,
                                                                       std::string_view name) {
   if (!context.nfs_gateway.is_active()) return std::nullopt;
-  for (const auto& [open_handle, directory] : context.open_directories) {
+  for (const auto& [open_handle, directory] : context.listings.open_directories) {
     if (directory->server_thread_and_node_ids != std::pair(thread_id, parent_id)) continue;
     const auto entry = std::ranges::find(directory->entries, name, &OpenDirectory::Entry::name);
     if (entry == directory->entries.end() || !entry->attributes) continue;

@@ -142,10 +142,11 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   TimePoint request_time = context.get_time();
   const InodeId directory_id = context.nodes.get_inode_id(parent);
   // The record of a repeated open that has failed ends with the next other call on that name.
-  decltype(context.stale_opens)::node_type stale_open;
-  if (const auto found = context.stale_opens.find(request.get_caller().pid);
-      found != context.stale_opens.end() && found->second.entry == EntryKey(parent, name)) {
-    stale_open = context.stale_opens.extract(found);
+  decltype(context.repetitions.stale_opens)::node_type stale_open;
+  if (const auto found = context.repetitions.stale_opens.find(request.get_caller().pid);
+      found != context.repetitions.stale_opens.end() &&
+      found->second.entry == EntryKey(parent, name)) {
+    stale_open = context.repetitions.stale_opens.extract(found);
     if (co_await is_truncating_call(context.caller_inspector, request.get_caller().pid) == false)
       stale_open = {};
   }
@@ -165,7 +166,7 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
     if (name == kSnapshotDirectoryName)
       co_return co_await reply_with_snapshot_directory(request, parent);
     // A second lookup follows a failed revalidation.
-    if (stale_open) context.stale_opens.insert(std::exchange(stale_open, {}));
+    if (stale_open) context.repetitions.stale_opens.insert(std::exchange(stale_open, {}));
   }
   QFS_CO_ASSIGN_OR_RETURN(PublishedEntry found, std::move(fetched));
   if (!found.attributes) {
@@ -193,10 +194,11 @@ KernelRequest::Handler look_up_entry(KernelRequest& request, fuse_ino_t parent, 
   // The truncation of a repeated open can then tell that the file existed during its call.
   if (stale_open && attributes.is_regular_file()) {
     stale_open.mapped().node_id = selection.node_id;
-    context.stale_opens.insert(std::move(stale_open));
+    context.repetitions.stale_opens.insert(std::move(stale_open));
   }
-  if (attributes.is_regular_file() && (context.stale_opens.contains(request.get_caller().pid) ||
-                                       context.last_stale_entry == EntryKey(parent, name))) {
+  if (attributes.is_regular_file() &&
+      (context.repetitions.stale_opens.contains(request.get_caller().pid) ||
+       context.repetitions.last_stale_entry == EntryKey(parent, name))) {
     selection.is_cacheable = false;
   }
   const fuse_entry_param entry =

@@ -179,10 +179,10 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
   const InodeId inode_id = node->handle.inode_id;
   QFS_CO_ASSIGN_OR_RETURN(lock, co_await resolve_lock_range(request, open_handle, lock));
   const bool is_mapped = node->mapping.may_have_cached_pages;
-  if (is_mapped && context.is_stopping) co_return reply_mount_stopped(request);
-  if (is_mapped) ++context.mapped_lock_call_count;
+  if (is_mapped && context.lifecycle.is_stopping) co_return reply_mount_stopped(request);
+  if (is_mapped) ++context.lifecycle.mapped_lock_call_count;
   const absl::Cleanup decrement_call_count = [&] {
-    if (is_mapped) --context.mapped_lock_call_count;
+    if (is_mapped) --context.lifecycle.mapped_lock_call_count;
   };
   co_await context.pending_unlocks.wait_for_unlocks(inode_id, lock.owner);
   // Ganesha holds the locks of all workstations, so the loss of one fences only its own file.
@@ -217,9 +217,9 @@ KernelRequest::Handler apply_lock(KernelRequest& request, uint64_t open_handle, 
     if (!may_wait || result.error().code != ErrorCode::kWouldBlock) co_return result;
     // As in Linux, a waiting flock conversion drops the old lock, so that two cannot deadlock.
     if (lock.is_flock) co_await release_owner_locks(context, *node, lock.owner, true);
-    if (!context.is_stopping) result = co_await wait_for_lock(request, inode_id, lock);
+    if (!context.lifecycle.is_stopping) result = co_await wait_for_lock(request, inode_id, lock);
     // Without a signal, EINTR would reach the program as ERESTARTSYS.
-    if (context.is_stopping) co_return reply_mount_stopped(request);
+    if (context.lifecycle.is_stopping) co_return reply_mount_stopped(request);
     QFS_CO_RETURN_IF_ERROR(result);
   }
   node->mapping.shared_pages.record_lock(lock);

@@ -364,7 +364,7 @@ KernelRequest::Handler handle_create(KernelRequest& request, fuse_ino_t parent, 
   QFS_CO_ASSIGN_OR_RETURN(CreatedFile created,
                           co_await create_or_open_file(request, context.nodes.get_inode_id(parent),
                                                        name, mode, file.flags, writer));
-  context.stale_opens.erase(request.get_caller().pid);
+  context.repetitions.stale_opens.erase(request.get_caller().pid);
   FileAttributes& attributes = created.attributes;
   co_await register_after_change(attributes, file.flags, writer);
   std::shared_ptr<void> watch;
@@ -552,9 +552,9 @@ std::shared_ptr<WriteBuffer> acquire_write_buffer(MountContext& context, MountNo
   // A failure is final only for the handles that were open when it happened.
   if (buffer && !buffer->has_failed()) return buffer;
   node.write_buffer = buffer = std::make_shared<WriteBuffer>(
-      context.client, context.options, context.write_buffer_memory, node.handle,
+      context.client, context.options, context.writes.buffer_memory, node.handle,
       std::bind_front(handle_buffered_commit, std::ref(context), node.node_id, origin),
-      context.refused_commits);
+      context.writes.refused_commits);
   if (node.kernel_attributes.get_latest().is_write_once) buffer->enable_commit_delay();
   return buffer;
 }

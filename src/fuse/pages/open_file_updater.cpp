@@ -17,7 +17,7 @@ constexpr Duration kRetryDelay = 200ms;
 // The kernel ignores attributes during a resize. Of two mounts that resize a file, the one whose
 // request extends it at least as far as the other's change, to `end_offset`, does not wait.
 bool has_resize(MountContext& context, const MountNode& node, uint64_t end_offset) {
-  return std::ranges::any_of(context.pending_requests, [&](const KernelRequest::Link& link) {
+  return std::ranges::any_of(context.requests.pending, [&](const KernelRequest::Link& link) {
     return link.request->may_resize_file(node.handle.inode_id, end_offset);
   });
 }
@@ -363,9 +363,9 @@ Task<void> OpenFileUpdater::verify_final_pages(std::shared_ptr<MountNode> node) 
 Task<void> OpenFileUpdater::run_updates(std::shared_ptr<FileState> file) {
   Runtime& runtime = context_.client.get_runtime();
   while (file->applied_count < file->change_count) {
-    if (!file->is_open || context_.is_stopping) co_return;
+    if (!file->is_open || context_.lifecycle.is_stopping) co_return;
     // Otherwise the changes of other clients could prevent a handover for ever.
-    if (context_.is_awaiting_own_calls) {
+    if (context_.lifecycle.is_awaiting_own_calls) {
       co_await runtime.sleep_for(kHandoverPollInterval);
       continue;
     }

@@ -81,12 +81,12 @@ Task<void> WatchLeaseKeeper::run_checks() {
     ++interval_count_;
     extend_guard_deadline();
     pause_guard_->check_expiry();
-    if (context_.is_handing_over || interval_count_ % kGuardUpdatePeriod == 0)
-      update_pause_guards(/*includes_guarded_files=*/context_.is_handing_over);
+    if (context_.lifecycle.is_handing_over || interval_count_ % kGuardUpdatePeriod == 0)
+      update_pause_guards(/*includes_guarded_files=*/context_.lifecycle.is_handing_over);
     for (auto& [partition_id, partition] : partitions_) check_partition(partition_id, partition);
-  } while (!context_.is_stopping && std::ranges::any_of(partitions_, [](const auto& entry) {
-    return !entry.second.leases.empty();
-  }));
+  } while (!context_.lifecycle.is_stopping &&
+           std::ranges::any_of(partitions_,
+                               [](const auto& entry) { return !entry.second.leases.empty(); }));
 }
 
 void WatchLeaseKeeper::extend_guard_deadline() {
@@ -123,7 +123,8 @@ void WatchLeaseKeeper::update_pause_guard(FileHandle handle) {
   remove_from_pause_guard(handle, lease);
   const std::shared_ptr<MountNode> node = find_protected_node(handle);
   // Only this process can make the kernel drop pages without the risk of waiting for itself.
-  if (!node || context_.is_handing_over || node->mapping.accesses.may_have_pages({0, UINT64_MAX}))
+  if (!node || context_.lifecycle.is_handing_over ||
+      node->mapping.accesses.may_have_pages({0, UINT64_MAX}))
     return;
   const KernelAttributes& attributes = node->kernel_attributes;
   // The watchdog's notification can be late, which must not move a write.
@@ -154,7 +155,7 @@ std::shared_ptr<MountNode> WatchLeaseKeeper::find_protected_node(FileHandle hand
   // Each failover would otherwise stop a program on all machines, and make them read it again.
   if (node->writer_count == 0 && node->mapping.accesses.has_program_pages()) return nullptr;
   // The kernel would also drop the pages that such a read has pinned, and lose its data.
-  const std::optional<TimePoint> read_time = context_.last_asynchronous_read_time;
+  const std::optional<TimePoint> read_time = context_.reads.last_asynchronous_time;
   if (read_time && context_.get_time() < *read_time + kMaxAsynchronousReadDuration &&
       context_.writable_mapping_node_ids.contains(node->node_id) &&
       !node->mapping.accesses.get_cached_pages().empty()) {
@@ -211,8 +212,8 @@ void WatchLeaseKeeper::update_leases(PartitionState& partition) {
         }
       }
     }
-    if (is_renewed || is_current(lease->confirmed_interval) || context_.is_handing_over ||
-        context_.is_stopping) {
+    if (is_renewed || is_current(lease->confirmed_interval) || context_.lifecycle.is_handing_over ||
+        context_.lifecycle.is_stopping) {
       continue;
     }
     const std::shared_ptr<MountNode> node = find_protected_node(handle);

@@ -183,12 +183,12 @@ void handle_opendir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
   MountContext& context = KernelSession::get_context(request);
   file->fh = context.next_open_handle++;
   if (fuse_reply_open(request, file) == 0) {
-    context.snapshot_listings[file->fh] = std::make_shared<SnapshotListing>();
+    context.listings.snapshot_listings[file->fh] = std::make_shared<SnapshotListing>();
   }
 }
 
 void handle_releasedir(fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
-  KernelSession::get_context(request).snapshot_listings.erase(file->fh);
+  KernelSession::get_context(request).listings.snapshot_listings.erase(file->fh);
   fuse_reply_err(request, 0);
 }
 
@@ -222,7 +222,7 @@ template <bool kIsPlus>
 Handler handle_readdir(KernelRequest& request, fuse_ino_t node_id, size_t buffer_size, off_t offset,
                        fuse_file_info file) {
   MountContext& context = request.get_context();
-  const std::shared_ptr<SnapshotListing> listing = context.snapshot_listings.at(file.fh);
+  const std::shared_ptr<SnapshotListing> listing = context.listings.snapshot_listings.at(file.fh);
   // After rewinddir(3), `.snapshots` shows the present snapshots.
   if (offset == 0) *listing = {};
   while (std::cmp_greater_equal(offset, listing->entries.size()) && listing->has_more) {

@@ -32,7 +32,7 @@ bool has_unfinished_operation(const MountContext& context) {
   const auto is_running = [](const KernelRequest::Link& link) {
     return !link.request->is_transferable();
   };
-  return std::ranges::any_of(context.pending_requests, is_running) ||
+  return std::ranges::any_of(context.requests.pending, is_running) ||
          !context.client.is_quiescent();
 }
 
@@ -42,11 +42,11 @@ Task<void> flush_buffer(std::shared_ptr<WriteBuffer> buffer) { co_await buffer->
 
 Drain::Drain(MountContext& context)
     : context_(context), runtime_(context.client.get_runtime()), flushes_(runtime_) {
-  context_.is_handing_over = true;
+  context_.lifecycle.is_handing_over = true;
 }
 
 Drain::~Drain() {
-  context_.is_handing_over = false;
+  context_.lifecycle.is_handing_over = false;
   resume_service();
 }
 
@@ -66,8 +66,8 @@ Task<bool> Drain::defer_until_quiescent(Deadline deadline) {
   while (runtime_.get_time() < deadline) {
     co_await runtime_.sleep_for(kPollInterval);
     const bool is_flushing = flush_buffers();
-    context_.is_awaiting_own_calls = !is_flushing && !has_unfinished_operation(context_);
-    if (context_.is_awaiting_own_calls && !may_wait_for_pages(context_) &&
+    context_.lifecycle.is_awaiting_own_calls = !is_flushing && !has_unfinished_operation(context_);
+    if (context_.lifecycle.is_awaiting_own_calls && !may_wait_for_pages(context_) &&
         context_.attribute_refresher.is_idle() && context_.directory_relocator.is_idle() &&
         context_.syncfs_errors.is_idle() && context_.session.get_reply_writer().is_idle()) {
       co_return true;
@@ -96,7 +96,7 @@ void Drain::dispatch_blocking_requests() {
 }
 
 void Drain::resume_service() {
-  context_.is_awaiting_own_calls = false;
+  context_.lifecycle.is_awaiting_own_calls = false;
   context_.session.set_deferring(false);
   context_.session.dispatch_deferred_requests();
 }

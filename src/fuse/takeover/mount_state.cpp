@@ -101,7 +101,7 @@ void encode_mount_state(MountContext& context, StateEncoder& encoder) {
   for (const auto& [open_handle, file] : context.open_files)
     references[open_handle] = save_references(context, file);
   std::vector<std::string> requests;
-  for (const KernelRequest::Link& link : context.pending_requests)
+  for (const KernelRequest::Link& link : context.requests.pending)
     requests.push_back(link.request->get_lock_message());
   std::ranges::copy(context.session.get_deferred_requests(), std::back_inserter(requests));
   encoder.encode_values(context, context.open_files, references, requests);
@@ -120,7 +120,7 @@ Result<void> decode_mount_state(MountContext& context, StateDecoder& decoder) {
                                             context.session.get_deferred_requests()));
   for (auto& [open_handle, file] : context.open_files)
     restore_references(context, references.at(open_handle), file);
-  for (auto& [thread_id, call] : context.repeated_root_calls) {
+  for (auto& [thread_id, call] : context.repetitions.root_calls) {
     if (call.node) call.node = context.nodes.find_node_by_id(call.node->node_id);
   }
   context.snapshot_nodes.link_decoded_entries();

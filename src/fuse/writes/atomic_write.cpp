@@ -26,13 +26,13 @@ Task<Result<void>> write_atomically(KernelRequest& request, WriteArguments write
   MountContext& context = request.get_context();
   const OpenFile file = context.open_files.at(write.open_handle);
   const InodeId inode_id = file.node->handle.inode_id;
-  WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.write_sizer;
+  WriteSizer& sizer = file.write_buffer ? file.write_buffer->get_sizer() : context.writes.sizer;
   PageAccessQueue& pages = file.node->mapping.accesses;
   PageAccessQueue::Access change(pages, PageAccessQueue::Kind::kLocalChange,
                                  write.get_possible_range());
   const auto may_have_pages = [&] { return pages.may_have_pages(write.get_possible_range()); };
   if (file.write_buffer && write.may_be_buffered && write.data.size() <= sizer.get_part_length() &&
-      !context.is_handing_over && !has_lock_beyond_commit(request, inode_id)) {
+      !context.lifecycle.is_handing_over && !has_lock_beyond_commit(request, inode_id)) {
     if (may_have_pages()) {
       QFS_CO_RETURN_IF_ERROR(co_await invalidate_with_timeout(context, *file.node, change));
     }

@@ -38,11 +38,11 @@ Task<Result<void>> write_unless_queue_is_late(KernelRequest& request, WriteArgum
   const InodeId inode_id = file.node->handle.inode_id;
   std::optional<QueuedWriteMonitor::RunningWrite> running_write;
   if (!context.options.is_hard && !(file.write_buffer && write.may_be_buffered)) {
-    if (context.queued_writes.has_waiters() && position == 0 &&
+    if (context.writes.queue_monitor.has_waiters() && position == 0 &&
         write.data.size() <= WriteSizer::kMinPartLength) {
-      QFS_CO_RETURN_IF_ERROR(co_await context.queued_writes.admit_write(inode_id, call));
+      QFS_CO_RETURN_IF_ERROR(co_await context.writes.queue_monitor.admit_write(inode_id, call));
     }
-    running_write.emplace(context.queued_writes, inode_id, call.thread_id);
+    running_write.emplace(context.writes.queue_monitor, inode_id, call.thread_id);
   }
   co_return co_await request.run_attempts<write_atomically>(std::move(write));
 }
@@ -104,7 +104,7 @@ Task<Result<void>> write_call(KernelRequest& request, WriteArguments write,
     write.data = call_data->data;
     split.end_offset = transfer.offset + call_data->remaining_length;
     if (split.next_offset < split.end_offset) {
-      if (context.is_stopping)
+      if (context.lifecycle.is_stopping)
         co_return make_error(ErrorCode::kUnavailable, "the mount is stopping");
       context.open_files.at(write.open_handle).split_writes[call.thread_id] = split;
     }
@@ -196,7 +196,7 @@ Task<Result<Range>> write_request(KernelRequest& request, WriteArguments write, 
     group->result = co_await write_call(request, write, transfer, ticket, split, group);
     if (const Result<void> result = group->get_result(); !result) {
       if (split.written_offset == write.offset) co_return Failure(result.error());
-      context.failed_write_log.record_failure(request.get_origin(), result.error());
+      context.logs.failed_writes.record_failure(request.get_origin(), result.error());
       context.client.get_writer_registry().record_failed_write(node->handle);
       co_return Range{write.offset - split.size_excess, split.written_offset - split.size_excess};
     }

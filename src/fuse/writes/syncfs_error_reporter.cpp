@@ -45,7 +45,7 @@ Task<void> SyncfsErrorReporter::run_reports() {
     const Result<void> result =
         co_await context_.attribute_refresher.get_accessor().run_call(kNodeId, write_page);
     has_failed_report_ = !result;
-    if (!result) context_.failed_request_log.record_failure({}, result.error());
+    if (!result) context_.logs.failed_requests.record_failure({}, result.error());
   }
 }
 

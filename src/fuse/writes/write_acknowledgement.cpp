@@ -17,11 +17,11 @@ void record_lost_write(MountContext& context, const MountNode& node, RequestOrig
   }
   // Nobody can open a file that is gone.
   if (error.code != ErrorCode::kFileGone) {
-    context.unreported_write_errors[node.handle] = error;
+    context.writes.unreported_errors[node.handle] = error;
     context.syncfs_errors.report_loss();
   }
   context.client.get_writer_registry().record_failed_write(node.handle);
-  context.failed_write_log.record_failure(origin, error);
+  context.logs.failed_writes.record_failure(origin, error);
 }
 
 // Also waits until the kernel's size includes the writes.
@@ -102,7 +102,7 @@ Task<Result<void>> synchronize_open_file(MountContext& context, uint64_t open_ha
     context.open_files.at(open_handle).has_reported_page_write_error = true;
     result = co_await check_page_writes(context, file);
   }
-  const auto unreported = context.unreported_write_errors.extract(file.node->handle);
+  const auto unreported = context.writes.unreported_errors.extract(file.node->handle);
   if (result && unreported) co_return Failure(unreported.mapped());
   co_return result;
 }
