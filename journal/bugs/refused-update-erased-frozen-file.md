@@ -57,3 +57,4 @@ If 3,000 machines do so at once, they share one generation, and each costs its l
 
 `test_frozen_file_updates.py` has the 23 programs. `UpdatesKeepAllRecordsAndFrozenGenerationsNeverChange` runs copies of two batches under faults.
 `test_write_once_histories.py` and the history checker overlap updates with renders, renames and deletions.
+On nodes of 0.7.0, a mount of 0.7.0 lost a zip member, and the changelog's `find` listed that file. After a takeover by this version, the same append gave `EPERM` and kept the member.
