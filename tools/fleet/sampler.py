@@ -36,10 +36,12 @@ def read_machine_counters(directory: Path) -> Sample:
     # A tunnel's traffic also passes the physical interface, so only the busiest one counts.
     interfaces = [line.replace(":", " ").split()
                   for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
-    busiest = max(interfaces, key=lambda row: (row[0] != "lo", int(row[1]) + int(row[9])))
+    received_bytes, sent_bytes = (
+        max((int(row[column]) for row in interfaces if row[0] != "lo"), default=0)
+        for column in (1, 9))
     counters = {"machine_busy_seconds": user + nice + system + irq + softirq,
                 "machine_idle_seconds": idle + iowait, "machine_steal_seconds": steal,
-                "machine_received_bytes": int(busiest[1]), "machine_sent_bytes": int(busiest[9])}
+                "machine_received_bytes": received_bytes, "machine_sent_bytes": sent_bytes}
     with contextlib.suppress(FileNotFoundError):
         device = directory.stat().st_dev
         path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
