@@ -480,6 +480,41 @@ TEST_P(LockHandoverTest, PartitionWithoutAMajorityDelaysOnlyOneHandover) {
   EXPECT_LT(elapsed, 1s);
 }
 
+TEST_P(LockHandoverTest, WaitsForTheBarrierBeyondTheOperationTimeout) {
+  first->get_lock_manager().set_release_barrier(
+      [&](uint32_t) -> Task<void> { co_await first->get_runtime().sleep_for(15s); });
+  ASSERT_TRUE(is_ok(set_lock(*first, GetParam())));
+  EXPECT_GE(elapsed, 15s);
+  EXPECT_TRUE(is_ok(set_lock(*second, LockType::kShared)));
+}
+
+TEST_F(LockHandoverTest, OnlyACloseWaitsForRunningChangesAndOnlyForThoseOfItsSession) {
+  LockManager& locks = first->get_lock_manager();
+  const auto measure_release = [&](uint32_t process_session_id, bool is_by_close) {
+    get_value(set_lock(*first, LockType::kExclusive));
+    const ChangeGuard guard = locks.track_change(process_session_id);
+    get_value(run(*first, is_by_close ? locks.release_closed_owner(file.inode_id, {})
+                                      : locks.set_lock(file.inode_id, {})));
+    return elapsed;
+  };
+  const uint32_t session_id = FileLock().process_session_id;
+  EXPECT_GE(measure_release(session_id, /*is_by_close=*/true), kDefaultWriteTimeout);
+  EXPECT_LT(measure_release(session_id, /*is_by_close=*/false), kDefaultWriteTimeout);
+  EXPECT_LT(measure_release(session_id + 1, /*is_by_close=*/true), kDefaultWriteTimeout);
+}
+
+TEST_F(LockHandoverTest, GuardOfACancelledChangeLastsUntilItsSettlement) {
+  for (int index = 0; index < kVoterNodeCount; ++index)
+    simulator.get_host("first").set_link_delay(cluster.get_host(index), 400ms);
+  bool is_settled = false;
+  ChangeGuard guard = first->get_lock_manager().call_after_settlement([&] { is_settled = true; });
+  cancel_truncation();
+  guard.reset();
+  simulator.run_for(300ms);
+  EXPECT_FALSE(is_settled);
+  EXPECT_TRUE(simulator.run_until([&] { return is_settled; }, 2s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, LockHandoverTest,
                          testing::Values(LockType::kUnlocked, LockType::kShared));
 
