@@ -15,6 +15,13 @@ thread_local WorkSource current_source = WorkSource::kOther;
 // Null outside a profiled iteration.
 thread_local LoopProfiler* current_profiler = nullptr;
 
+// Reading the CPU time is a system call, so short iterations do without. That of a longer one
+// includes up to this much earlier work.
+constexpr Duration kCpuSampleInterval = 1ms;
+// The last reading of this thread.
+thread_local TimePoint cpu_sample_time;
+thread_local Duration sampled_cpu_time;
+
 Duration get_thread_cpu_time() {
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
@@ -46,15 +53,16 @@ LoopProfiler::LoopProfiler(Metrics& metrics) {
 
 void LoopProfiler::begin_iteration() {
   if (std::exchange(current_profiler, this) == this) return;
-  start_cpu_time_ = get_thread_cpu_time();
   charge_time_ = BootClock::now();
+  if (charge_time_ - cpu_sample_time < kCpuSampleInterval) return;
+  cpu_sample_time = charge_time_;
+  sampled_cpu_time = get_thread_cpu_time();
 }
 
 void LoopProfiler::end_iteration() {
   charge_current_source();
   current_profiler = nullptr;
   const Source& largest_source = *std::ranges::max_element(sources_, {}, &Source::busy_time);
-  largest_source.cpu_time_histogram->Observe(to_seconds(get_thread_cpu_time() - start_cpu_time_));
   Duration duration{0};
   for (Source& source : sources_) {
     if (source.busy_time == 0s) continue;
@@ -62,6 +70,9 @@ void LoopProfiler::end_iteration() {
     duration += std::exchange(source.busy_time, 0s);
   }
   largest_source.duration_histogram->Observe(to_seconds(duration));
+  if (duration > kCpuSampleInterval)
+    duration = std::min(duration, get_thread_cpu_time() - sampled_cpu_time);
+  largest_source.cpu_time_histogram->Observe(to_seconds(duration));
 }
 
 void LoopProfiler::charge_current_source() {

@@ -34,7 +34,6 @@ class LoopProfiler {
 
   std::array<Source, kWorkSourceCount> sources_;
   TimePoint charge_time_;
-  Duration start_cpu_time_{0};
 };
 
 }  // namespace quorumfs
