@@ -24,6 +24,7 @@ The options for a design, their measurements, and the choice.
 - [The client's data path](decisions/data-path.md)
 - [Datagrams for small shards](decisions/datagrams.md)
 - [Slow-node defences in a busy cluster](decisions/defences-under-load.md)
+- [Scheduling a disk by class](decisions/disk-scheduling.md)
 - [The [experiment] section](decisions/experiment-section.md)
 - [Storing extents in runs](decisions/extent-runs.md)
 - [An SSD for young data](decisions/fast-disk.md)

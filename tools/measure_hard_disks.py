@@ -9,7 +9,6 @@ import contextlib
 import importlib
 import json
 import random
-import statistics
 import sys
 import threading
 import time
@@ -84,12 +83,8 @@ def measure_moves(cluster: DiskCluster) -> None:
 
 
 @contextlib.contextmanager
-def read_cold_files(cluster: DiskCluster, root: str, reader_count: int,
-                    cycle_seconds: float) -> Iterator[list[float]]:
-    """Read random caches and frames below `root` meanwhile, and yield the latencies.
-
-    Each reader starts a read every `cycle_seconds` on average, but not before its last has ended.
-    """
+def read_cold_files(cluster: DiskCluster, root: str, reader_count: int) -> Iterator[None]:
+    """Read random caches and frames below `root` meanwhile, in a closed loop."""
     sys.path.insert(0, str(cluster.binary.parent / "python"))
     client = importlib.import_module("quorumfs").FileSystem(
         cluster.config_path, {"client.read_cache_bytes": 0})
@@ -108,7 +103,6 @@ def read_cold_files(cluster: DiskCluster, root: str, reader_count: int,
                 latencies.append(time.monotonic() - start_time)
             except OSError as error:
                 errors[type(error).__name__] += 1
-            stop_event.wait(start_time + random.uniform(0, 2 * cycle_seconds) - time.monotonic())
 
     def evict_pages() -> None:
         while not stop_event.wait(0.5):
@@ -118,7 +112,7 @@ def read_cold_files(cluster: DiskCluster, root: str, reader_count: int,
     with ThreadPoolExecutor(reader_count + 1) as pool:
         futures = [pool.submit(job) for job in [evict_pages, *[read_files] * reader_count]]
         try:
-            yield latencies
+            yield
         finally:
             stop_event.set()
     for future in futures:
@@ -145,16 +139,12 @@ def main() -> None:
                               ["maintenance.compaction=false", *arguments.settings])
         # Few clients fill their segments in seconds as far as the studio's do in minutes.
         run_night(cluster, "/old", 2000, 2, 20, 0)
-        cluster.disks.set_delays(True)
+        cluster.disks.set_delay_factor(1)
         if arguments.ssd:
             measure_moves(cluster)
         measure_night(cluster, "idle", arguments.rate, arguments.seconds)
-        with read_cold_files(cluster, "/old", arguments.readers, 0) as latencies:
+        with read_cold_files(cluster, "/old", arguments.readers):
             measure_night(cluster, "beside_reads", arguments.rate, arguments.seconds)
-        # The same reads on disks without delays show what their processor time costs the writes.
-        cluster.disks.set_delays(False)
-        with read_cold_files(cluster, "/old", arguments.readers, statistics.mean(latencies)):
-            measure_night(cluster, "without_disk_delays", arguments.rate, arguments.seconds)
 
 
 if __name__ == "__main__":

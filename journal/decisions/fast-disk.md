@@ -38,11 +38,27 @@ A lock per fragment was rejected, because a deletion of 100,000 fragments would 
 
 `tools/measure_hard_disks.py`: 14 storage nodes with one emulated disk each, tmpfs as the SSD, and 9 metadata nodes. All processes shared 3 cores of a busy machine.
 
-| 1,000 writes/s | 0.7.0 | With the SSD |
+The last two runs of each alternated, at 500 writes/s, with the [disk scheduler](disk-scheduling.md). The studio has seven times that rate per node, which these cores could not offer.
+
+| | 0.7.0 | With the SSD |
 |---|---|---|
-| Write p50 / p99 | 42 / 94 ms | 3.6 / 20 ms |
-| Seeks and disk time per write | 0.17, 8.3 ms | 0.001, 0.02 ms |
-| Seeks and disk time per moved MB | | 0.69, 15.5 ms |
+| Write p50 / p99, ms | 17.5 / 67 and 12.5 / 28 | 1.7 / 6.1 and 3.2 / 15 |
+| The same at 1,000 writes/s, one run | 42 / 94 | 3.6 / 20 |
+| Seeks and disk time per write | 0.17 to 0.20, 20 ms | 0.012 to 0.014, 0.1 ms |
+| Seeks and disk time per moved MB | | 0.64 to 0.77, 15 to 16 ms. The transfer alone is 6.7 ms |
+| Write p50 / p99 beside 48 cold readers, ms | 99 / 164 and 91 / 134 | 2.3 / 8.8 and 2.0 / 8.1 |
+| Files read per second meanwhile | 64 and 92 | 125 and 120 |
+| Repair beside writes, per surviving disk, one run | 0.51 MB/s | 2.45 MB/s |
+
+A write has 18 KB of shards, so its later move adds 0.28 ms: 2% of the earlier disk time, or 7% of one disk at the studio's 4.7 MB/s. Files that die first cost nothing.
+Of a move's 15 ms per MB, about 4 are the half rotation that the emulator charges between writes of 1 MiB, and 4.5 are seeks. The fragments had 12 MB.
+Repair gains because the pacer no longer sees many writes in progress. It ran for only 5 s, and the write p99 of that run was 147 ms.
+
+**The goal for the p99 beside reads, 1.5 times the idle one, is not shown reliably.** The ratios were 1.44 and 0.54 above, and 3.8, 5.2 and 6.1 in three runs before the scheduler.
+A sixth run shared its cores with a simulation, reached 1.3 s, and refused writes. The other five refused none.
+The spread comes from the processors. The reads took about half of the 3 cores, and the same rate of reads from disks without delays gave a p99 of 45 ms, against 38 ms with delays.
+Disks that were 8 times slower, so that 15 files/s saturated them, gave ratios of 5.2 and 0.67: the machine's other load moves the p99 more than the reads do.
+In the simulation, a node writes, reads and deletes young fragments while its hard disk hangs altogether.
 
 ## Planted bugs
 
@@ -55,6 +71,8 @@ A lock per fragment was rejected, because a deletion of 100,000 fragments would 
 | A write is not repeated on a data disk | Three directed tests |
 | Unmoved bytes do not limit the reserve | One directed test |
 | The move ignores the source's drop count | **No test.** The read checks that count too, so the window is one turn of the event loop. The sweep would remove the copy |
+
+Without them, the random test passed 3,000 seeds. The history checker found no violation in one run of `fast_disk_loss`, `absent_disks`, `rollback`, `corrupt`, `kill_all` and `gc` with `--fast-directories`.
 
 ## At full size
 

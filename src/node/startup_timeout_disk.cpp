@@ -257,12 +257,14 @@ class GuardedDisk final : public Disk {
   Result<DiskUsage> get_usage() override { return guard_.run_call(&Disk::get_usage, disk_); }
 
  private:
-  Task<void> run_on_worker(std::function<void()> function) override {
+  Task<void> run_on_worker(std::function<void()> function, DiskJobClass job_class) override {
     disk_->set_injected_delay(get_injected_delay());
-    co_await disk_->run([&] {
-      function();
-      return std::monostate();
-    });
+    co_await disk_->run(
+        [&] {
+          function();
+          return std::monostate();
+        },
+        job_class);
   }
   Task<void> run_on_urgent_worker(std::function<void()> function) override {
     disk_->set_injected_delay(get_injected_delay());

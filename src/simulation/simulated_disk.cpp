@@ -307,7 +307,7 @@ Result<std::unique_ptr<KeyValueStore>> SimulatedDisk::open_key_value_store(
       [this](std::string_view key) { return is_key_uncached_ && is_key_uncached_(key); });
 }
 
-Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
+Task<void> SimulatedDisk::run_on_worker(std::function<void()> function, DiskJobClass) {
   co_await wait_for_latency();
   const uint64_t earlier_stalled_bytes = stalled_bytes_;
   function();
@@ -319,11 +319,13 @@ Task<void> SimulatedDisk::run_on_worker(std::function<void()> function) {
 
 Task<void> SimulatedDisk::run_on_urgent_worker(std::function<void()> function) {
   while (are_urgent_reads_hung_) co_await hang_ended_.wait();
-  co_await run_on_worker([&] {
-    is_in_urgent_read_ = true;
-    function();
-    is_in_urgent_read_ = false;
-  });
+  co_await run_on_worker(
+      [&] {
+        is_in_urgent_read_ = true;
+        function();
+        is_in_urgent_read_ = false;
+      },
+      DiskJobClass::kClientRead);
 }
 
 void SimulatedDisk::enable_cold_cache() {

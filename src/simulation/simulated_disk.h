@@ -80,7 +80,7 @@ class SimulatedDisk final : public Disk {
  private:
   class SimulatedFile;
 
-  Task<void> run_on_worker(std::function<void()> function) override;
+  Task<void> run_on_worker(std::function<void()> function, DiskJobClass job_class) override;
   Task<void> run_on_urgent_worker(std::function<void()> function) override;
   Task<void> wait_for_latency();
   Result<void> count_operation();

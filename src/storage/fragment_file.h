@@ -68,7 +68,9 @@ Result<void> punch_fragment_file(Disk& disk, FragmentKey key, const RangeSet& bl
 Result<std::vector<PartitionId>> list_fragment_directories(Disk& disk);
 Result<std::vector<FragmentKey>> list_fragment_files(Disk& disk, PartitionId owner);
 
-enum class CacheMode { kUsePageCache, kBypassPageCache };
+// The last two are scheduled as DiskJobClass::kBackgroundRead. Rebuilds need the kernel's
+// read-ahead, and verifications the device's own bytes.
+enum class CacheMode { kUsePageCache, kUsePageCacheInBackground, kBypassPageCache };
 
 // Reads and verifies blocks. Opens the file on first use.
 class FragmentFileReader {

@@ -129,10 +129,7 @@ Task<Result<void>> FragmentMover::move_fragment(FragmentKey key) {
                           co_await source_disk.load_fragment(key, get_deadline()));
   QFS_CO_ASSIGN_OR_RETURN(StorageDisk* const target_disk, choose_target_disk(*source));
   const auto permit = co_await disk_mutexes_[target_disk->get_store().get_disk_index()].acquire();
-  if (target_disk->is_stalled()) {
-    co_return make_error(ErrorCode::kUnavailable, "disk {} is stalled",
-                         target_disk->get_store().get_disk_index());
-  }
+  QFS_CO_RETURN_IF_ERROR(target_disk->check_health());
   QFS_CO_ASSIGN_OR_RETURN(const FragmentPointer target,
                           co_await target_disk->load_fragment(key, get_deadline()));
   const Move move{source_disk, *target_disk, source, target, source->get_drop_count()};

@@ -172,7 +172,9 @@ Task<Result<Buffer>> FragmentStore::read_ranges(FragmentPointer fragment, RangeS
     const RangeSet file_blocks =
         fragment->get_file_blocks().get_intersection(get_overlapping_blocks(ranges));
     const Result<RangeSet> damaged_blocks = co_await disk_.run(
-        [&] { return read_stored_bytes(disk_, index_, key, file_blocks, targets, cache_mode); });
+        [&] { return read_stored_bytes(disk_, index_, key, file_blocks, targets, cache_mode); },
+        cache_mode == CacheMode::kUsePageCache ? DiskJobClass::kClientRead
+                                               : DiskJobClass::kBackgroundRead);
     // The blocks may have been deleted or rewritten during the read.
     if (fragment->get_drop_count() != drop_count) continue;
     if (!damaged_blocks) {

@@ -111,8 +111,9 @@ class SourceReader::Attempt {
   }
 
   Task<void> run_read(proto::FragmentLocation source, Read& read) {
-    const proto::ReadFragmentRequest request =
+    proto::ReadFragmentRequest request =
         make_read_request(reader_.target_.segment_id, source.shard_index(), ranges_);
+    request.set_is_background(true);
     Result<Buffer> bytes = co_await fetch_fragment_payload(reader_.client_, reader_.view_,
                                                            source.node_id(), kReadFragment, request,
                                                            ranges_.get_total_length(), deadline_);

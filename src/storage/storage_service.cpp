@@ -281,10 +281,12 @@ class DiskStorageService final : public StorageService {
                                                     RequestContext context) {
     QFS_CO_ASSIGN_OR_RETURN(const FragmentKey key, parse_key(request));
     QFS_CO_ASSIGN_OR_RETURN(RangeSet ranges, parse_ranges(request.ranges()));
+    const CacheMode cache_mode =
+        request.is_background() ? CacheMode::kUsePageCacheInBackground : CacheMode::kUsePageCache;
     const uint64_t length = ranges.get_total_length();
     auto response = co_await read_scheduler_.serve_read(
         request, context.connection_id, length,
-        read_ranges(key, std::move(ranges), CacheMode::kUsePageCache, context.deadline));
+        read_ranges(key, std::move(ranges), cache_mode, context.deadline));
     if (response) read_bytes_counter_.Increment(static_cast<double>(response->payload.size()));
     co_return response;
   }

@@ -29,9 +29,9 @@ constexpr int64_t kHalfRotationNanoseconds = 4'166'667;
 constexpr fuse_ino_t kFirstInode = 2;
 constexpr double kCacheSeconds = 1e6;
 
-// One row of the counter file. While `is_delayed` is 0, requests are counted but complete at once.
+// One row of the counter file. A request takes its cost times `delay_factor`, which may be 0.
 struct Counters {
-  int64_t is_delayed, read_count, write_count, read_bytes, write_bytes, read_seeks, write_seeks,
+  int64_t delay_factor, read_count, write_count, read_bytes, write_bytes, read_seeks, write_seeks,
       busy_nanoseconds;
 };
 
@@ -76,17 +76,18 @@ void schedule_reply(fuse_req_t request, Disk& disk, int64_t offset, int64_t leng
   if (gap > kMaxGapBytes) {
     positioning_cost = kSeekNanoseconds;
     ++(is_read ? counters.read_seeks : counters.write_seeks);
-  } else if (!is_read && counters.is_delayed != 0 && now > disk.idle_time) {
+  } else if (!is_read && counters.delay_factor != 0 && now > disk.idle_time) {
     positioning_cost = std::max(positioning_cost, kHalfRotationNanoseconds);
   }
   const int64_t cost = positioning_cost + get_transfer_nanoseconds(length);
   disk.head_offset = offset + length;
   ++(is_read ? counters.read_count : counters.write_count);
   (is_read ? counters.read_bytes : counters.write_bytes) += length;
-  counters.busy_nanoseconds += cost;
+  counters.busy_nanoseconds += cost * std::max<int64_t>(counters.delay_factor, 1);
   Completion completion{now, request, is_read ? disk.data + offset : nullptr, length};
-  if (counters.is_delayed == 0) return send_reply(completion);
-  disk.idle_time = std::max(now, disk.idle_time) + std::chrono::nanoseconds(cost);
+  if (counters.delay_factor == 0) return send_reply(completion);
+  disk.idle_time =
+      std::max(now, disk.idle_time) + std::chrono::nanoseconds(cost * counters.delay_factor);
   completion.time = disk.idle_time;
   const std::lock_guard lock(completion_mutex);
   if (completions.empty() || completion.time < completions.top().time)

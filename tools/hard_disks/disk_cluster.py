@@ -30,7 +30,7 @@ class DiskCluster:
         self.storage_names = [f"storage.{index}" for index in range(node_count)]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         stack.callback(lambda: self.kill_nodes(list(self._processes)))
-        stack.callback(self.disks.set_delays, False)
+        stack.callback(self.disks.set_delay_factor, 0)
 
         fields = {f"metadata.{index}": f"roles=metadata directories={self.root}/metadata.{index}"
                   for index in range(METADATA_NODE_COUNT)}

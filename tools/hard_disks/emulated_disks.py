@@ -50,11 +50,11 @@ class EmulatedDisks:
                 mount_file_system(stack, mount_point, "-o", "noatime", device)
             finally:
                 run_command("losetup", "--detach", device)
-        stack.callback(self.set_delays, False)
+        stack.callback(self.set_delay_factor, 0)
 
-    def set_delays(self, is_delayed: bool) -> None:
+    def set_delay_factor(self, factor: int) -> None:
         for index in range(len(self.mount_points)):
-            struct.pack_into("q", self._counters, index * _ROW_BYTES, is_delayed)
+            struct.pack_into("q", self._counters, index * _ROW_BYTES, factor)
 
     def read_counters(self) -> Counter[str]:
         """Return the sums over all disks."""

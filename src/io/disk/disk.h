@@ -49,6 +49,9 @@ struct DiskUsage {
   uint64_t available_inode_count = 0;
 };
 
+// Selects a job's share of a busy disk. kWrite includes the operations on metadata and indexes.
+enum class DiskJobClass { kWrite, kClientRead, kBackgroundRead };
+
 // One directory tree that this process owns. Paths are relative to its root, which is "". Methods
 // that do not return a Task block and are thread-safe; call them inside run(), or at startup.
 // Creation, renaming and removal are durable after sync_directory() of the parent.
@@ -72,10 +75,11 @@ class Disk {
   // Runs `function` on a worker thread and returns its result. Cancellation waits for a function
   // that has started, so it may capture by reference. It must not touch event loop state.
   template <typename Function>
-  Task<std::invoke_result_t<Function>> run(Function function) {
+  Task<std::invoke_result_t<Function>> run(Function function,
+                                           DiskJobClass job_class = DiskJobClass::kWrite) {
     std::optional<std::invoke_result_t<Function>> result;
     Operation operation(*this);
-    co_await run_on_worker([&] { result.emplace(function()); });
+    co_await run_on_worker([&] { result.emplace(function()); }, job_class);
     co_return std::move(*result);
   }
 
@@ -117,9 +121,9 @@ class Disk {
   Duration get_injected_delay() const { return injected_delay_; }
 
  protected:
-  virtual Task<void> run_on_worker(std::function<void()> function) = 0;
+  virtual Task<void> run_on_worker(std::function<void()> function, DiskJobClass job_class) = 0;
   virtual Task<void> run_on_urgent_worker(std::function<void()> function) {
-    return run_on_worker(std::move(function));
+    return run_on_worker(std::move(function), DiskJobClass::kClientRead);
   }
 
  private:

@@ -11,6 +11,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 
+#include "io/disk/disk_job_queue.h"
 #include "io/process/descriptor.h"
 #include "io/runtime/blocking_pool.h"
 #include "io/runtime/cancellable_job.h"
@@ -126,12 +127,20 @@ class LocalDisk final : public Disk {
   }
 
   Task<void> run_on_journal_thread(std::function<void()> function) {
-    return run_on_pool(journal_threads_, std::move(function));
+    return run_job([this](auto job) { asio::post(journal_threads_, std::move(job)); },
+                   std::move(function));
   }
 
  private:
-  Task<void> run_on_worker(std::function<void()> function) override {
-    return run_on_pool(worker_threads_, std::move(function));
+  Task<void> run_on_worker(std::function<void()> function, DiskJobClass job_class) override {
+    const auto submit = [this, job_class](auto job) {
+      job_queue_.add_job({job_class, std::move(job)}, BootClock::now());
+      asio::post(worker_threads_, [this] { run_next_job(); });
+    };
+    // On the loop's thread, the job would overtake the waiting ones, and not be charged.
+    const bool has_waiting_jobs = job_queue_.get_job_count() > kWorkerThreadCount;
+    return run_job(submit, std::move(function),
+                   has_waiting_jobs ? JobThread::kOtherThread : JobThread::kLoopThreadIfIdle);
   }
 
   Task<void> run_on_urgent_worker(std::function<void()> function) override {
@@ -139,19 +148,23 @@ class LocalDisk final : public Disk {
                    std::move(function));
   }
 
-  Task<void> run_on_pool(asio::thread_pool& pool, std::function<void()> function) {
-    return run_job([&pool](auto job) { asio::post(pool, std::move(job)); }, std::move(function));
+  void run_next_job() {
+    const DiskJobQueue::Job job = job_queue_.start_next_job(BootClock::now());
+    job.function();
+    job_queue_.finish_job(job.job_class, BootClock::now());
   }
 
   template <typename Submit>
-  Task<void> run_job(Submit submit, std::function<void()> function) {
+  Task<void> run_job(Submit submit, std::function<void()> function,
+                     JobThread thread = JobThread::kLoopThreadIfIdle) {
     if (get_injected_delay() > 0ns) co_await loop_.sleep_for(get_injected_delay());
-    co_await run_cancellable_job(loop_, submit, std::move(function), JobThread::kLoopThreadIfIdle);
+    co_await run_cancellable_job(loop_, submit, std::move(function), thread);
   }
 
   EventLoop& loop_;
   fs::path root_;
   Descriptor lock_;
+  DiskJobQueue job_queue_;
   asio::thread_pool worker_threads_{kWorkerThreadCount};
   asio::thread_pool journal_threads_{kJournalThreadCount};
   BlockingPool urgent_threads_{loop_, kMaxUrgentThreadCount};

@@ -17,7 +17,7 @@ using ScrubThrottle = std::function<Task<void>(uint64_t byte_count)>;
 template <typename Verification>
 Task<std::invoke_result_t<Verification>> run_verification(Disk& disk, Verification verification) {
   while (true) {
-    auto result = co_await disk.run(verification);
+    auto result = co_await disk.run(verification, DiskJobClass::kBackgroundRead);
     if (!has_error(result, ErrorCode::kUnavailable)) co_return result;
     co_await Runtime::get_current().sleep_for(1s);
   }
