@@ -57,7 +57,10 @@ PartitionLeader::PartitionLeader(PartitionService& partition, RpcServer& rpc_ser
                     context_.options.spill_commit_rate),
       transaction_driver_(partition),
       sessions_(runtime_, rpc_server, *context_.session_registry, partition_id_),
-      file_watch_table_(replica_, partition, sessions_, context_.options.watch_timeout),
+      file_watch_table_(
+          replica_, partition, sessions_,
+          {replica_, context_.group_client.get_rpc_client(), context_.cluster_view, sessions_},
+          context_.options.watch_timeout),
       read_lease_grantor_(replica_, partition, sessions_, context_.options.directory_lease),
       lock_timers_(partition.get_tables().header.silent_holders().lock_holders(),
                    std::bind_front(&ClientSessionTable::get_renewal_time, &sessions_)),

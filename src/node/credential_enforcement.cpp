@@ -4,6 +4,7 @@
 #include "cluster/credentials.h"
 #include "cluster/methods.h"
 #include "protocol/controller_methods.h"
+#include "protocol/forwarding_methods.h"
 #include "protocol/heartbeat_methods.h"
 #include "protocol/maintenance_methods.h"
 #include "protocol/metadata_methods.h"
@@ -22,6 +23,7 @@ namespace {
 bool is_allowed_with_volume_scope(uint16_t method_id) {
   switch (method_id) {
     case kAbort.id:
+    case kAcknowledgeChange.id:
     case kAcknowledgeReads.id:
     case kChangeSnapshots.id:
     case kCommit.id:

@@ -24,6 +24,7 @@ HeartbeatRelay::HeartbeatRelay(RpcServer& rpc_server, GroupClient& group_client,
       queue_(runtime_, rpc_server, cluster_view,
              {.min_round_interval = kMinRoundInterval, .response_delay = kRelayResponseDelay},
              std::bind_front(&HeartbeatRelay::start_round, this)),
+      change_relay_(runtime_, rpc_server),
       confirmation_subscription_(rpc_client_.subscribe_to_notifications(
           kNotifyConfirmations,
           [this](const proto::ConfirmationResponse& response) {
@@ -41,6 +42,7 @@ HeartbeatRelay::HeartbeatRelay(RpcServer& rpc_server, GroupClient& group_client,
 Task<Result<proto::ConfirmationResponse>> HeartbeatRelay::serve_heartbeat(
     proto::ConfirmationRequest request, uint64_t connection_id) {
   if (request.client_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "client_id is 0");
+  change_relay_.record_client(request.client_id(), connection_id);
   co_return co_await queue_.serve_request(std::move(request), connection_id);
 }
 

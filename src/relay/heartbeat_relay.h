@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/routing/group_client.h"
+#include "relay/change_relay.h"
 #include "relay/confirmation_queue.h"
 
 namespace quorumfs {
@@ -27,6 +28,7 @@ class HeartbeatRelay {
   prometheus::Counter& failed_query_counter_;
   prometheus::Counter& late_confirmation_counter_;
   ConfirmationQueue queue_;
+  ChangeRelay change_relay_;
   std::shared_ptr<void> confirmation_subscription_;
   std::shared_ptr<void> leader_subscription_;
   TaskScope tasks_;

@@ -139,11 +139,10 @@ end:
   :: d_step { has_query && has_deposed_leader ->
        has_query = false; has_confirmation = true; confirmation_table_id = 1 }
 #endif
-  :: d_step { version == 0 ->
-       version = 1; is_awaited = is_watched; change_timer = (is_watched -> TIMEOUT : 0) }
+  :: d_step { version == 0 -> version = 1 }
   :: d_step { version == 1 && !is_awaited && term_timer == 0 &&
               (!is_watched || known_version == 1) -> acknowledged_version = 1 }
-  /* A writer repeats its change in a new term, which notifies the watchers again. */
+  /* The timeout starts at any time: after a forwarding, or when a writer repeats its change. */
   :: d_step { version > acknowledged_version && is_watched && !is_awaited ->
        is_awaited = true; change_timer = TIMEOUT }
   :: d_step { is_awaited && change_timer == 0 && revocation_count < MAX_REVOCATION_COUNT ->

@@ -28,7 +28,6 @@ class LeaseHolder final : public FileWatcher::Observer {
   // Of the leases that were renewed after they had ended, or have ended by now.
   int count_expiries() const { return expiry_count_ + !has_lease(); }
   void reset_expiry_count() { expiry_count_ = 0; }
-  int get_notification_count() const { return notification_count_; }
 
   // From now on, the test fails if the holder has a lease and does not know `version`.
   void record_acknowledged_version(uint64_t version) {
@@ -39,16 +38,23 @@ class LeaseHolder final : public FileWatcher::Observer {
   Task<void> handle_registration(const proto::WatchedFileState& state) override {
     registration_id_ = sessions_.get_registration_id(get_inode_partition(handle_.inode_id));
     known_version_ = std::max(known_version_, state.version());
-    return finish_update();
+    return finish_update(runtime_, 0s);
   }
   Task<void> handle_change(const proto::WatchNotification& change) override {
-    ++notification_count_;
+    changes.push_back(change);
     known_version_ = std::max(known_version_, change.attributes().version());
-    return finish_update();
+    return finish_update(runtime_, update_delay);
   }
 
+  // In the order of their arrival.
+  std::vector<proto::WatchNotification> changes;
+  // Between a change and its acknowledgement.
+  Duration update_delay{0};
+
  private:
-  static Task<void> finish_update() { co_return; }
+  static Task<void> finish_update(Runtime& runtime, Duration delay) {
+    if (delay > 0s) co_await runtime.sleep_for(delay);
+  }
 
   void check_lease() const {
     EXPECT_TRUE(!has_lease() || known_version_ >= acknowledged_version_)
@@ -87,7 +93,6 @@ class LeaseHolder final : public FileWatcher::Observer {
   uint64_t acknowledged_version_ = 0;
   TimePoint expiry_time_;
   int expiry_count_ = 0;
-  int notification_count_ = 0;
   TaskScope tasks_;
 };
 

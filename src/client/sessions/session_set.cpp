@@ -1,5 +1,6 @@
 #include "client/sessions/session_set.h"
 
+#include "protocol/forwarding_methods.h"
 #include "protocol/session_methods.h"
 #include "rpc/clock_drift.h"
 
@@ -37,6 +38,8 @@ SessionSet::SessionSet(RpcClient& rpc_client, const ClusterView& cluster_view,
                  std::bind_front(&SessionSet::call_leader, this)),
       subscription_(rpc_client.subscribe_to_notifications(
           kNotifySession, std::bind_front(&SessionSet::handle_notification, this))),
+      forwarding_subscription_(rpc_client.subscribe_to_notifications(
+          kNotifyChange, std::bind_front(&SessionSet::handle_forwarded_change, this))),
       leader_subscription_(metadata.subscribe_to_leader_changes([this](GroupId group_id) {
         const auto session = sessions_.find(group_id);
         if (session != sessions_.end()) session->second.has_work.notify_all();
@@ -70,13 +73,19 @@ void SessionSet::request_update(PartitionId partition_id) {
 void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id) {
   Session& session = sessions_[partition_id];
   session.handled_change_ids.push_back(change_id);
+  const bool is_update_due =
+      session.handled_change_ids.size() >
+      kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount;
+  if (acknowledge_to_relay(session, change_id)) {
+    session.needs_update |= is_update_due;
+    return start_update(partition_id);
+  }
   const NodeId leader_id = metadata_.find_connected_leader(partition_id, rpc_client_);
   proto::UpdateSessionRequest request;
   request.set_client_id(metadata_.get_client_id());
   request.add_acknowledged_change_ids(change_id);
   if (leader_id == 0 || leader_id != session.connected_leader_id || session.is_relayed ||
-      session.handled_change_ids.size() >
-          kMaxUnconfirmedChangeCount + metadata_.get_client_id() % kMaxUnconfirmedChangeCount) {
+      is_update_due) {
     // A registration can take longer than the leader waits for this.
     if (session.is_updating) tasks_.spawn(send_acknowledgement(partition_id, request));
     return request_update(partition_id);
@@ -86,6 +95,17 @@ void SessionSet::acknowledge_change(PartitionId partition_id, uint64_t change_id
   session.needs_update |= !rpc_client_.send(*cluster_view_.find_peer(leader_id), kUpdateSession,
                                             request, encode_routing_header(header));
   start_update(partition_id);
+}
+
+// If it is lost, the leader sends the change itself.
+bool SessionSet::acknowledge_to_relay(const Session& session, uint64_t change_id) {
+  const auto relay_id = session.relay_ids_by_change_id.find(change_id);
+  if (relay_id == session.relay_ids_by_change_id.end()) return false;
+  proto::ChangeAcknowledgement acknowledgement;
+  acknowledgement.set_client_id(metadata_.get_client_id());
+  acknowledgement.set_change_id(change_id);
+  const std::optional<Peer> relay = cluster_view_.find_peer(relay_id->second);
+  return relay && rpc_client_.send(*relay, kAcknowledgeChange, acknowledgement);
 }
 
 Task<void> SessionSet::send_acknowledgement(PartitionId partition_id,
@@ -145,12 +165,34 @@ void SessionSet::handle_status(const proto::SessionStatus& status) {
   const PartitionId partition_id = status.leases().partition_id();
   if (recall_handler_) recall_handler_(status.leases());
   for (const proto::WatchNotification& change : status.changes()) {
-    if (!sessions_[partition_id].received_change_ids.insert(change.change_id()).second) continue;
-    if (watch_handler_ != nullptr) {
-      watch_handler_->handle_change(partition_id, change);
-    } else {
+    Session& session = sessions_[partition_id];
+    // The leader has stopped waiting for the relay.
+    if (session.relay_ids_by_change_id.erase(change.change_id()) > 0 &&
+        std::erase(session.handled_change_ids, change.change_id()) > 0) {
       acknowledge_change(partition_id, change.change_id());
     }
+    if (session.received_change_ids.insert(change.change_id()).second)
+      handle_change(partition_id, change);
+  }
+}
+
+void SessionSet::handle_forwarded_change(const proto::ForwardedChange& forwarded) {
+  const PartitionId partition_id = forwarded.partition_id();
+  const Leadership leadership = metadata_.get_leadership(partition_id);
+  // A relay that was paused can deliver a change that a restore has undone.
+  if (leadership.lineage != forwarded.lineage() || leadership.term != forwarded.term()) return;
+  Session& session = sessions_[partition_id];
+  const uint64_t change_id = forwarded.change().change_id();
+  if (!session.received_change_ids.insert(change_id).second) return;
+  session.relay_ids_by_change_id[change_id] = forwarded.relay_id();
+  handle_change(partition_id, forwarded.change());
+}
+
+void SessionSet::handle_change(PartitionId partition_id, const proto::WatchNotification& change) {
+  if (watch_handler_ != nullptr) {
+    watch_handler_->handle_change(partition_id, change);
+  } else {
+    acknowledge_change(partition_id, change.change_id());
   }
 }
 
@@ -268,6 +310,7 @@ Task<Result<proto::UpdateSessionResponse>> SessionSet::call_leader(
   }
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
     session.received_change_ids.erase(change_id);
+    session.relay_ids_by_change_id.erase(change_id);
   }
   // deliver_update() checks the registration id of its own responses.
   request.sequence() != 0 ? handle_status(response->status())

@@ -10,6 +10,10 @@
 
 namespace quorumfs {
 
+namespace proto {
+class ForwardedChange;
+}  // namespace proto
+
 // A client's session with the leader of each partition. It renews the watches, claims and locks,
 // and receives all notifications. See docs/design/sessions.md.
 class SessionSet {
@@ -83,6 +87,8 @@ class SessionSet {
     // From the notification until the response to its acknowledgement.
     absl::btree_set<uint64_t> received_change_ids;
     std::vector<uint64_t> handled_change_ids;
+    // Of the received changes that only a relay has delivered.
+    std::map<uint64_t, NodeId> relay_ids_by_change_id;
     // Present while the partition may record the client as a watcher.
     std::optional<TimePoint> last_watch_time;
     TimePoint last_renewal_time;
@@ -111,6 +117,10 @@ class SessionSet {
   Task<void> send_acknowledgement(PartitionId partition_id, proto::UpdateSessionRequest request);
   void handle_notification(const proto::SessionStatus& status);
   void handle_status(const proto::SessionStatus& status);
+  void handle_forwarded_change(const proto::ForwardedChange& forwarded);
+  void handle_change(PartitionId partition_id, const proto::WatchNotification& change);
+  // Returns false unless the acknowledgement is for a relay.
+  bool acknowledge_to_relay(const Session& session, uint64_t change_id);
   Task<void> run_session(PartitionId partition_id);
   // Returns nullopt if no update is due.
   std::optional<proto::UpdateSessionRequest> collect_update(PartitionId partition_id);
@@ -130,6 +140,7 @@ class SessionSet {
   WaitQueue update_finished_;
   SessionConfirmer confirmer_;
   std::shared_ptr<void> subscription_;
+  std::shared_ptr<void> forwarding_subscription_;
   std::shared_ptr<void> leader_subscription_;
   TaskScope tasks_;
 };

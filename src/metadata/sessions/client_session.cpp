@@ -84,7 +84,17 @@ void ClientSession::add_change(const std::shared_ptr<const proto::WatchNotificat
 }
 
 void ClientSession::acknowledge_change(uint64_t change_id) {
-  if (changes_.erase(change_id) > 0) progressed_.notify_all();
+  if (const auto change = changes_.extract(change_id)) {
+    std::erase(unsent_changes_, change.mapped());
+    progressed_.notify_all();
+  }
+}
+
+bool ClientSession::has_other_change(const proto::WatchNotification& change) const {
+  return std::ranges::any_of(changes_, [&](const auto& entry) {
+    return entry.first != change.change_id() &&
+           entry.second->changed_file().inode_id() == change.changed_file().inode_id();
+  });
 }
 
 void ClientSession::reset_registration() {

@@ -41,6 +41,8 @@ class ClientSession {
   void acknowledge_change(uint64_t change_id);
   bool is_change_acknowledged(uint64_t change_id) const { return !changes_.contains(change_id); }
   bool has_unacknowledged_changes() const { return !changes_.empty(); }
+  // Returns whether another change of the same file is unacknowledged.
+  bool has_other_change(const proto::WatchNotification& change) const;
   // Notified after each release and acknowledgement.
   WaitQueue& get_progress_queue() { return progressed_; }
 

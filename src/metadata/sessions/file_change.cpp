@@ -36,4 +36,10 @@ void FileChange::set_result(const proto::MutationResponse& response) {
   if (inode_id == 0) inode_id = response.attributes().inode_id();
 }
 
+void FileChange::merge_change(const FileChange& other) {
+  is_append |= other.is_append;
+  begin_offset = std::min(begin_offset, other.begin_offset);
+  end_offset = std::max(end_offset, other.end_offset);
+}
+
 }  // namespace quorumfs

@@ -11,6 +11,8 @@ struct FileChange {
 
   // Takes the inode from the mutation's result, because a creation or an abort names none.
   void set_result(const proto::MutationResponse& response);
+  // Extends this change by `other`, which has the same client id. Neither is a truncation.
+  void merge_change(const FileChange& other);
 
   uint64_t client_id;
   uint64_t sequence;

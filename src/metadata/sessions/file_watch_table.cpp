@@ -19,6 +19,11 @@ constexpr Duration kTimeoutStep = 25ms;
 constexpr size_t kNotificationsPerIteration = 8;
 // On a busy loop, the batches grow so that all notifications of a change leave within this time.
 constexpr Duration kMaxNotificationDuration = 150ms;
+// What remains of that for the watchers that the relays have missed.
+constexpr Duration kMinNotificationDuration = 100ms;
+// Between two forwarded changes of a file. With 3,000 watchers, a relay sends 6,000 messages per
+// second for it.
+constexpr Duration kForwardingIntervalPerWatcher = 10us;
 
 // Like WaitQueue::wait_until(), but a pause of this process uses at most kTimeoutStep of `timeout`.
 template <typename Predicate>
@@ -63,10 +68,11 @@ uint64_t get_begin_offset(const proto::MutationRequest& request, uint64_t size) 
 }  // namespace
 
 FileWatchTable::FileWatchTable(Replica& replica, Partition& partition, ClientSessionTable& sessions,
-                               Duration timeout)
+                               ChangeForwarder forwarder, Duration timeout)
     : runtime_(replica.get_runtime()),
       partition_(partition),
       sessions_(sessions),
+      forwarder_(forwarder),
       timeout_(timeout),
       timeout_counter_(runtime_.get_metrics().get_counter(
           "metadata_watch_timeouts_total",
@@ -220,9 +226,34 @@ std::vector<uint64_t> FileWatchTable::list_affected_clients(FileHandle handle,
 }
 
 void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change) {
-  const std::vector<uint64_t> client_ids = list_affected_clients(handle, change);
   const MutationId mutation_id{change.client_id, change.sequence};
-  if (client_ids.empty()) return finish_change(mutation_id);
+  ChangeBatch batch{change, {mutation_id}, runtime_.get_time()};
+  const auto found = deferred_changes_.find(handle);
+  if (found == deferred_changes_.end()) return send_notification(handle, std::move(batch));
+  // A writer must not get its own change, or a truncation, in the notification that it waits for:
+  // it can acknowledge those only after its write.
+  if (!watches_.contains({handle, change.client_id}) && !recorder_.is_registering(change.client_id))
+    batch.change.client_id = 0;
+  std::optional<ChangeBatch>& deferred = found->second;
+  if (deferred && (change.is_truncation || deferred->change.client_id != batch.change.client_id))
+    send_notification(handle, *std::exchange(deferred, std::nullopt));
+  if (change.is_truncation) return send_notification(handle, std::move(batch));
+  add_pending_change(mutation_id);
+  if (deferred) {
+    deferred->change.merge_change(change);
+    deferred->mutation_ids.push_back(mutation_id);
+  } else {
+    deferred = std::move(batch);
+  }
+}
+
+void FileWatchTable::send_notification(FileHandle handle, ChangeBatch batch) {
+  const FileChange& change = batch.change;
+  const std::vector<uint64_t> client_ids = list_affected_clients(handle, change);
+  if (client_ids.empty()) {
+    for (const MutationId& mutation_id : batch.mutation_ids) finish_change(mutation_id);
+    return;
+  }
   const auto notification = std::make_shared<proto::WatchNotification>();
   *notification->mutable_changed_file() = encode_watched_file(handle);
   notification->set_change_id(runtime_.get_random());
@@ -239,23 +270,49 @@ void FileWatchTable::notify_watchers(FileHandle handle, const FileChange& change
     if (const auto watch = watches_.find({handle, client_id}); watch == watches_.end()) {
       // The client has yet to learn of the changes before this one.
       notification->set_begin_offset(0);
-    } else if (client_id != mutation_id.first) {
+    } else if (client_id != change.client_id) {
       watch->second.append_overlap_end_time = runtime_.get_time() + kAppendOverlapPeriod;
     }
     notified_sessions.emplace_back(client_id, sessions_.find_session(client_id))
         .second->add_change(notification);
   }
-  add_pending_change(mutation_id);
-  tasks_.spawn(wait_for_acknowledgements(mutation_id, notification->change_id(),
-                                         std::move(notified_sessions)));
+  for (const MutationId& mutation_id : batch.mutation_ids) add_pending_change(mutation_id);
+  const bool uses_relays =
+      forwarder_.should_forward(client_ids.size()) && deferred_changes_.try_emplace(handle).second;
+  tasks_.spawn(wait_for_acknowledgements(std::move(batch), notification,
+                                         std::move(notified_sessions), uses_relays));
 }
 
-Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
-                                                     Sessions sessions) {
+Task<void> FileWatchTable::forward_notification(Notification notification, Sessions& sessions) {
+  const TimePoint next_time = runtime_.get_time() + sessions.size() * kForwardingIntervalPerWatcher;
+  std::vector<uint64_t> client_ids;
+  for (const auto& [client_id, session] : sessions) {
+    // Only the leader's own connection keeps the order of two changes.
+    if (!session->has_other_change(*notification)) client_ids.push_back(client_id);
+  }
+  co_await forwarder_.forward_change(notification, std::move(client_ids));
+  std::erase_if(sessions, [&](const auto& entry) {
+    return entry.second->is_change_acknowledged(notification->change_id());
+  });
+  tasks_.spawn(send_deferred_changes(decode_watched_file(notification->changed_file()), next_time));
+}
+
+Task<void> FileWatchTable::send_deferred_changes(FileHandle handle, TimePoint send_time) {
+  co_await runtime_.sleep_until(send_time);
+  if (std::optional<ChangeBatch> batch = std::move(deferred_changes_.extract(handle).mapped()))
+    send_notification(handle, std::move(*batch));
+}
+
+Task<void> FileWatchTable::wait_for_acknowledgements(ChangeBatch batch, Notification notification,
+                                                     Sessions sessions, bool uses_relays) {
+  if (uses_relays) co_await forward_notification(notification, sessions);
+  const uint64_t change_id = notification->change_id();
   const TimePoint start_time = runtime_.get_time();
+  const Duration duration =
+      std::max(batch.start_time + kMaxNotificationDuration - start_time, kMinNotificationDuration);
   for (size_t index = 0; index < sessions.size(); ++index) {
     if (index % kNotificationsPerIteration == 0 &&
-        runtime_.get_time() - start_time < kMaxNotificationDuration * index / sessions.size()) {
+        runtime_.get_time() - start_time < duration * index / sessions.size()) {
       co_await runtime_.yield();
     }
     sessions[index].second->schedule_notification();
@@ -273,7 +330,7 @@ Task<void> FileWatchTable::wait_for_acknowledgements(MutationId mutation_id, uin
     timeout_counter_.Increment();
     reset_registration(client_id);
   }
-  finish_change(mutation_id);
+  for (const MutationId& mutation_id : batch.mutation_ids) finish_change(mutation_id);
 }
 
 void FileWatchTable::add_pending_change(MutationId mutation_id) {

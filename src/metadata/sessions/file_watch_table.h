@@ -5,6 +5,7 @@
 #include <map>
 
 #include "io/runtime/task_scope.h"
+#include "metadata/sessions/change_forwarder.h"
 #include "metadata/sessions/client_session_table.h"
 #include "metadata/sessions/file_change.h"
 #include "metadata/sessions/watcher_recorder.h"
@@ -26,7 +27,7 @@ class FileWatchTable {
 
   // A client that has not acknowledged a notification after `timeout` loses its watches.
   FileWatchTable(Replica& replica, Partition& partition, ClientSessionTable& sessions,
-                 Duration timeout);
+                 ChangeForwarder forwarder, Duration timeout);
   FileWatchTable(const FileWatchTable&) = delete;
   ~FileWatchTable();
 
@@ -54,12 +55,20 @@ class FileWatchTable {
 
   // With their client ids.
   using Sessions = std::vector<std::pair<uint64_t, std::shared_ptr<ClientSession>>>;
+  using Notification = std::shared_ptr<const proto::WatchNotification>;
 
   struct Watch {
     // The file's version at the registration, or after the last change by another client.
     uint64_t last_remote_version = 0;
     // Until then, the client is also notified of its own appends.
     TimePoint append_overlap_end_time;
+  };
+
+  // Changes of one file that share a notification. The client id is 0 if no writer watches it.
+  struct ChangeBatch {
+    FileChange change;
+    std::vector<MutationId> mutation_ids;
+    TimePoint start_time;
   };
 
   WatcherIds list_watchers(FileHandle handle) const;
@@ -71,13 +80,18 @@ class FileWatchTable {
   void finish_change(MutationId mutation_id);
   std::vector<uint64_t> list_affected_clients(FileHandle handle, const FileChange& change) const;
   void notify_watchers(FileHandle handle, const FileChange& change);
-  Task<void> wait_for_acknowledgements(MutationId mutation_id, uint64_t change_id,
-                                       Sessions sessions);
+  void send_notification(FileHandle handle, ChangeBatch batch);
+  Task<void> wait_for_acknowledgements(ChangeBatch batch, Notification notification,
+                                       Sessions sessions, bool uses_relays);
+  // Removes the sessions that acknowledge through a relay.
+  Task<void> forward_notification(Notification notification, Sessions& sessions);
+  Task<void> send_deferred_changes(FileHandle handle, TimePoint send_time);
   void remove_watches(uint64_t client_id, const ClientSession& session);
 
   Runtime& runtime_;
   Partition& partition_;
   ClientSessionTable& sessions_;
+  ChangeForwarder forwarder_;
   const Duration timeout_;
   WaitQueue watches_changed_;
   const std::shared_ptr<Semaphore> load_mutex_ = std::make_shared<Semaphore>(1);
@@ -85,6 +99,8 @@ class FileWatchTable {
   // By file and client id.
   absl::btree_map<std::pair<FileHandle, uint64_t>, Watch> watches_;
   std::map<MutationId, std::shared_ptr<PendingChange>> pending_changes_;
+  // The files whose change the relays are forwarding, and the later changes that wait for that.
+  std::map<FileHandle, std::optional<ChangeBatch>> deferred_changes_;
   WatcherRecorder recorder_;
   TaskScope tasks_;
 };

@@ -358,8 +358,7 @@ TEST_F(FileWatchTest, LeaderSendsFewerMessagesPerChangeThanTheFileHasWatchers) {
   get_value(run_task(writer, write_byte(file, 1)));
   for (const auto& observer : observers) ASSERT_GE(observer->notification_count, 1);
   const uint64_t send_count = leader.get_send_count() - initial_send_count;
-  check_known_issue(send_count < observers.size(), "the leader notifies each watcher itself",
-                    fmt::format("send_count={}", send_count));
+  EXPECT_LT(send_count, observers.size());
 }
 
 TEST_P(FileWatchTest, SeriesOfWatchesNeedsOneLogEntryAndIsKnownToTheNextLeader) {

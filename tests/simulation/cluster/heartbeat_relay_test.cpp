@@ -4,155 +4,23 @@
 
 #include "admin/upgrade.h"
 #include "client/lock_manager.h"
+#include "metadata/sessions/change_forwarder.h"
 #include "metadata/sessions/revocation_log.h"
 #include "metadata/state/partition.h"
 #include "protocol/heartbeat_methods.h"
 #include "protocol/relay_selection.h"
-#include "support/lease_holder.h"
-#include "support/result_assertions.h"
-#include "support/seeds.h"
-#include "support/simulated_cluster.h"
+#include "simulation/cluster/relay_fixture.h"
 
 namespace quorumfs {
 namespace {
 
-constexpr Duration kWatchTimeout = MetadataOptions().watch_timeout;
+using HeartbeatRelayTest = RelayFixture;
 
-struct Reader {
-  SimulatedHost& host;
-  std::unique_ptr<Client> client;
-  FileWatcher watcher{*client};
-  std::vector<std::shared_ptr<LeaseHolder>> holders;
-
-  int count_expiries() const {
-    int count = 0;
-    for (const auto& holder : holders) count += holder->count_expiries();
-    return count;
-  }
-};
-
-SimulatedCluster::Options make_options(uint32_t partition_count = 2,
-                                       FeatureVersion version = kMaxFeatureVersion) {
-  SimulatedCluster::Options options{.node_count = kVoterCount + kShardCount,
-                                    .metadata_node_count = kVoterCount,
-                                    .partition_count = partition_count};
-  options.node.replication.is_leader_balancing_enabled = false;
-  options.node.max_feature_version = version;
-  return options;
-}
-
-class HeartbeatRelayTest : public testing::Test {
- protected:
-  explicit HeartbeatRelayTest(SimulatedCluster::Options options = make_options(),
-                              uint64_t seed = get_test_seeds(1).front())
-      : simulator(seed), cluster(simulator, std::move(options)) {}
-
-  template <typename T>
-  T run_as_writer(Task<T> task) {
-    return simulator.run_task(simulator.get_host("writer"), std::move(task));
-  }
-
-  Reader& add_reader(const std::vector<FileHandle>& handles) {
-    const std::string name = fmt::format("reader.{}", readers.size());
-    Reader& reader = readers.emplace_back(simulator.get_host(name), cluster.connect_client(name));
-    for (const FileHandle handle : handles) {
-      const auto holder = std::make_shared<LeaseHolder>(*reader.client, handle);
-      get_value(simulator.run_task(reader.host, reader.watcher.watch_file(handle, holder)));
-      reader.holders.push_back(holder);
-    }
-    return reader;
-  }
-
-  void wait_for_leases() {
-    simulator.run_for(3s);
-    for (const Reader& reader : readers) {
-      for (const auto& holder : reader.holders) {
-        ASSERT_TRUE(holder->has_lease());
-        holder->reset_expiry_count();
-      }
-    }
-  }
-
-  static std::vector<FileHandle> make_handle_per_partition(PartitionId partition_count) {
-    std::vector<FileHandle> handles;
-    while (handles.size() < partition_count)
-      handles.push_back({make_inode_id(handles.size(), 9), 1});
-    return handles;
-  }
-
-  // Each holder of `file` checks its lease against the new version.
-  Task<Result<void>> change_file() {
-    QFS_CO_ASSIGN_OR_RETURN(const FileAttributes attributes,
-                            co_await writer->set_attributes(file, {.size = ++file_size}));
-    for (const Reader& reader : readers) {
-      for (const auto& holder : reader.holders) {
-        if (holder->get_handle() == file) holder->record_acknowledged_version(attributes.version);
-      }
-    }
-    co_return {};
-  }
-
-  Duration measure_change() {
-    const TimePoint start_time = simulator.get_time();
-    get_value(run_as_writer(change_file()));
-    return simulator.get_time() - start_time;
-  }
-
-  static std::string get_request_metric(std::string_view method) {
-    return fmt::format("rpc_requests_total{{method=\"{}\"}}", method);
-  }
-  double count_requests(std::string_view method) {
-    return cluster.sum_metric(get_request_metric(method));
-  }
-  double count_requests(int index, std::string_view method) {
-    return cluster.get_host(index).get_metrics().get_values()[get_request_metric(method)];
-  }
-
-  // Returns the node that gets the most heartbeats in the next 300 ms.
-  int find_busiest_relay() {
-    std::vector<double> counts(cluster.get_node_count());
-    for (int index = 0; index < counts.size(); ++index)
-      counts[index] = -count_requests(index, "confirm_sessions");
-    simulator.run_for(300ms);
-    for (int index = 0; index < counts.size(); ++index)
-      counts[index] += count_requests(index, "confirm_sessions");
-    return std::ranges::max_element(counts) - counts.begin();
-  }
-
-  // Of the partition of `file`.
-  int find_leader() {
-    for (int index = 0; index < cluster.get_node_count(); ++index) {
-      Node* node = cluster.find_node(index);
-      if (node == nullptr || node->find_group_host() == nullptr) continue;
-      const auto replica = node->find_group_host()->find_replica(kPartitionId);
-      if (replica && replica->is_leader()) return index;
-    }
-    return 0;
-  }
-
-  void block_metadata_nodes(const std::string& host_name) {
-    for (int index = 0; index < kVoterCount; ++index) {
-      simulator.block_both_directions(host_name, cluster.get_host(index).get_name());
-    }
-  }
-
-  static constexpr PartitionId kPartitionId = get_inode_partition(kRootInodeId);
-
-  Simulator simulator;
-  SimulatedCluster cluster;
-  std::deque<Reader> readers;
-  const std::unique_ptr<Client> writer = cluster.connect_client("writer");
-  const FileHandle file =
-      get_value(run_as_writer(writer->create_file(kRootInodeId, "file", CreateMode::kExclusive)))
-          .handle;
-  uint64_t file_size = 0;
-};
-
-class ManyPartitionsRelayTest : public HeartbeatRelayTest {
+class ManyPartitionsRelayTest : public RelayFixture {
  protected:
   static constexpr PartitionId kPartitionCount = 64;
 
-  ManyPartitionsRelayTest() : HeartbeatRelayTest(make_options(kPartitionCount)) {}
+  ManyPartitionsRelayTest() : RelayFixture(make_relay_options(kPartitionCount)) {}
 };
 
 TEST_F(ManyPartitionsRelayTest, IdleClientSendsAtMost30RequestsPerSecond) {
@@ -209,7 +77,7 @@ TEST_F(HeartbeatRelayTest, RelayAsksOnlyForThePartitionsOfItsClients) {
 
 enum class RelayFault { kCrash, kPause, kDelay, kCutOffFromClient, kCutOffFromLeaders };
 
-class RelayFaultTest : public HeartbeatRelayTest, public testing::WithParamInterface<RelayFault> {};
+class RelayFaultTest : public RelayFixture, public testing::WithParamInterface<RelayFault> {};
 
 INSTANTIATE_TEST_SUITE_P(Faults, RelayFaultTest,
                          testing::Values(RelayFault::kCrash, RelayFault::kPause, RelayFault::kDelay,
@@ -329,6 +197,8 @@ TEST_F(HeartbeatRelayTest, ClientThatMayHaveMissedItsRevocationAsksTheLeader) {
   wait_for_leases();
   for (const Reader& reader : readers) {
     if (&reader != &other_reader) block_metadata_nodes(reader.host.get_name());
+    // The relays forward the change.
+    reader.holders.front()->update_delay = 1min;
   }
   EXPECT_GE(measure_change(), kWatchTimeout);
   simulator.run_for(500ms);
@@ -385,7 +255,7 @@ TEST_F(HeartbeatRelayTest, ClientsFollowAnElectionWithoutLongPolls) {
   EXPECT_LT(measure_change(), kWatchTimeout);
   for (const Reader& reader : readers) {
     ASSERT_TRUE(reader.holders.front()->has_lease());
-    ASSERT_EQ(reader.holders.front()->get_notification_count(), 1);
+    ASSERT_EQ(reader.holders.front()->changes.size(), 1);
   }
 }
 
@@ -433,9 +303,9 @@ TEST_F(HeartbeatRelayTest, RelayRefusesMalformedHeartbeatsAndNamesNoOtherClient)
   EXPECT_THAT(response.partitions(0).revoked_client_ids(), testing::IsEmpty());
 }
 
-class RelayUpgradeTest : public HeartbeatRelayTest {
+class RelayUpgradeTest : public RelayFixture {
  protected:
-  RelayUpgradeTest() : HeartbeatRelayTest(make_options(2, kHeartbeatRelayFeature.version - 1)) {}
+  RelayUpgradeTest() : RelayFixture(make_relay_options(2, kHeartbeatRelayFeature.version - 1)) {}
 };
 
 TEST_F(RelayUpgradeTest, ClientsAskTheLeadersUntilTheFinalization) {
@@ -460,20 +330,22 @@ TEST_F(RelayUpgradeTest, ClientsAskTheLeadersUntilTheFinalization) {
   EXPECT_EQ(reader.count_expiries(), 0);
 }
 
-class RandomRelayFaultsTest : public HeartbeatRelayTest,
-                              public testing::WithParamInterface<uint64_t> {
+class RandomRelayFaultsTest : public RelayFixture, public testing::WithParamInterface<uint64_t> {
  protected:
   // With an odd seed, the relays are the nodes with the replicas.
   RandomRelayFaultsTest()
-      : HeartbeatRelayTest(
-            GetParam() % 2 == 0 ? make_options() : SimulatedCluster::Options{.node_count = 14},
-            GetParam()) {}
+      : RelayFixture(GetParam() % 2 == 0 ? make_relay_options()
+                                         : SimulatedCluster::Options{.node_count = 14},
+                     GetParam()) {}
 
   uint64_t draw_below(uint64_t bound) { return simulator.get_random_engine()() % bound; }
 
   Task<void> change_file_repeatedly() {
     while (true) {
-      change_count += (co_await change_file()).has_value();
+      const bool is_write = draw_below(2) == 0;
+      const Result<void> result =
+          co_await (is_write ? write_byte(*writer, draw_below(100)) : change_file());
+      change_count += result.has_value();
       co_await writer->get_runtime().sleep_for(draw_below(200) * 1ms);
     }
   }
@@ -517,10 +389,12 @@ class RandomRelayFaultsTest : public HeartbeatRelayTest,
 INSTANTIATE_TEST_SUITE_P(Seed, RandomRelayFaultsTest, testing::ValuesIn(get_test_seeds(4)));
 
 TEST_P(RandomRelayFaultsTest, NoLeaseOutlastsAnUnknownChange) {
-  while (readers.size() < 6) add_reader({file});
+  // With the larger count, the relays also forward the changes.
+  const size_t reader_count = GetParam() % 4 < 2 ? 6 : ChangeForwarder::kMinWatcherCount + 6;
+  while (readers.size() < reader_count) add_reader({file});
   wait_for_leases();
   TaskScope scope(writer->get_runtime());
-  scope.spawn(change_file_repeatedly());
+  for (int index = 0; index < 2; ++index) scope.spawn(change_file_repeatedly());
   for (int round = 0; round < 20 && !HasFailure(); ++round) {
     for (uint64_t count = 1 + draw_below(4); count > 0; --count) inject_fault();
     simulator.run_for(draw_below(1500) * 1ms);
