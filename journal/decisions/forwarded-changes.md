@@ -33,6 +33,8 @@ The row with one writer is the gain of forwarding alone, and the last one adds m
 
 One writer is limited by the interval of 10 us per watcher. Without it, one log could occupy all relays.
 
+With 67 real mounts and all processes on 3 saturated cores, 100 appends took 3.0 to 6.7 s through relays, and 2.9 to 3.4 s without. Forwarding only moves work off the leader, so it starts at 128 watchers instead of the first choice of 64.
+
 ## Cost with 3,000 mounts and 1,000 nodes
 
 A change of a file that all mounts watch is 16 requests of 24 KB from the leader, and 190 notifications and acknowledgements on each relay, at most 33 times per second and file.

@@ -15,7 +15,7 @@ With a file open in each of 80 partitions it would have been 3.2 million, and a 
 | A relay answers from its next round, and drops the late leaders | The first design. A leader that always needs 50 ms would confirm nobody, although a lease allows 150. So late answers follow as notifications, on both hops |
 | Confirmations carry the notifications that are 50 ms old, and revocations are logged | The first design. A relay would pass on the attributes of other volumes, and a silent client would cost 350 ms and a commit |
 | Confirmations only name the clients that must ask the leader | Chosen. The timeout stays 300 ms, nothing is stored, and the request to the leader is the one that exists for 0.7.0 anyway |
-| A client asks the leaders whenever its relay is late | Not built: a slow leader would get 40,000 requests per second, and stay slow |
+| A client asks the leaders whenever its relay is late | A slow leader would get 40,000 requests per second, and stay slow. So only a partition with at most 128 watching clients allows it |
 
 Revocations need no log entry, because all sessions end with their term. A sequence that starts at a random value covers terms, restores and recoveries with one comparison.
 
@@ -61,4 +61,19 @@ These are extrapolations. The number of files does not matter.
 
 A partition without clients costs nothing.
 
-**What is lost.** A confirmation takes two more transmissions, and up to 35 ms of waiting for rounds. If every node delays what it sends, leases now expire from about 25 ms of delay instead of 50, by arithmetic.
+## What the relays cost in latency
+
+A confirmation takes two more transmissions, and up to 35 ms of waiting for rounds. An awaited client needs the request to the leader on top of that.
+Arithmetic had suggested that this matters only from 25 ms of delay. It was measured with 4 mounts, 14 nodes that each delay what they send, and one run per cell.
+The cells are the share of time with an expired lease, in percent, for an idle and for a changing file.
+
+| Version | 10 ms | 20 ms | 30 ms |
+|---|---|---|---|
+| 0.7.0 | 0, 0 | 0, 0 | 56, 53 |
+| Relays alone | 0, 10 | 82, 90 | 100, 100 |
+| A client that has just been notified asks the leader at once | 0, 0 | 51, 69 | 100, 98 |
+| It also does while the relays are late, in a partition with few watchers | 0, 0 | 0, 0 | 73, 47 |
+
+With 70 mounts and 14 nodes on 3 saturated cores, 0.7.0 had an expired lease in 0 to 3 of 20,100 samples. Relays with forwarding had 16 to 1,613, and the last version, which does not forward for so few, 3 and 12.
+
+**A partition with over 128 watching clients still has the third row.** If all nodes are that slow, its leases expire, and calls reach the mount instead. Single slow relays and leaders are replaced.

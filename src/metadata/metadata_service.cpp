@@ -220,6 +220,8 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     response.set_watch_timeout_ms(partition.get_context().options.watch_timeout / 1ms);
     response.set_is_registering(table.get_recorder().is_registering(request.client_id()));
     response.set_revocation_sequence(leader->get_sessions().get_revocations().get_sequence());
+    response.set_allows_direct_heartbeats(table.get_recorder().get_watching_client_count() <=
+                                          kMaxDirectWatcherCount);
     response.set_is_relayed(header.is_relayed);
     co_return response;
   }

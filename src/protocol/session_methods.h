@@ -11,6 +11,9 @@ namespace quorumfs {
 inline constexpr Duration kSessionRenewalInterval = 5s;
 inline constexpr Duration kSessionPollDuration = 250ms;
 
+// Of a partition that sets `allows_direct_heartbeats`. They then send up to 1,700 per second.
+inline constexpr size_t kMaxDirectWatcherCount = 128;
+
 // A client leaves this fraction of a lease unused. It covers clock rate drift.
 inline constexpr int kLeaseMarginDivisor = 10;
 // A directory gets no lease for this long after a conflict.

@@ -8,7 +8,9 @@ namespace {
 
 // A lease expires if two heartbeats in a row are unanswered 150 ms after the first of them.
 constexpr Duration kHedgeDelay = kRelayResponseDelay + 20ms;
-// One of them may have failed together with the primary relay.
+// If no relay has responded for this long, one backup may have failed together with the primary.
+// Relays that are only slow get fewer hedges.
+constexpr Duration kRelaySilenceDuration = 90ms;
 constexpr size_t kSilentRelayHedgeCount = 2;
 constexpr int kMaxDirectRequestCount = 3;
 constexpr Duration kMonitoringDuration = 200ms;
@@ -49,7 +51,7 @@ Task<Result<SessionConfirmation>> SessionConfirmer::confirm_session(PartitionId 
     partition.monitoring_end_time = runtime_.get_time() + kMonitoringDuration;
     schedule_heartbeat();
   } else {
-    start_direct_request(partition_id);
+    start_direct_request(partition_id, ++last_request_id_);
   }
   const auto has_later_result = [&] { return partition.result_request_id > earlier_id; };
   if (co_await partition.has_result.wait_until(has_later_result,
@@ -79,6 +81,7 @@ void SessionConfirmer::record_update(PartitionId partition_id,
 void SessionConfirmer::record_response(PartitionState& partition,
                                        const proto::UpdateSessionResponse& response) {
   partition.session = make_confirmation(response);
+  partition.allows_direct_heartbeats = response.allows_direct_heartbeats();
   // Only the leader knows when the registration ends.
   partition.revocation_sequence = response.is_registering() ? 0 : response.revocation_sequence();
 }
@@ -98,24 +101,37 @@ void SessionConfirmer::schedule_heartbeat() {
 Task<void> SessionConfirmer::send_heartbeat() {
   is_heartbeat_scheduled_ = false;
   heartbeat_time_ = runtime_.get_time();
-  Heartbeat heartbeat{.first_request_id = last_request_id_ + 1,
+  const RequestId request_id = ++last_request_id_;
+  Heartbeat heartbeat{.first_request_id = request_id,
                       .primary_id = relays_.select_primary(metadata_.get_client_id())};
-  for (const auto& [partition_id, partition] : partitions_) {
-    if (heartbeat_time_ < partition.monitoring_end_time || partition.has_result.has_waiters())
+  for (auto& [partition_id, partition] : partitions_) {
+    // The client of a changing file is often awaited, and a relay's refusal would use half a lease.
+    const bool needs_leader = std::exchange(partition.has_recent_notification, false) ||
+                              (partition.allows_direct_heartbeats &&
+                               partition.relayed_request_id < partition.late_request_id);
+    const bool has_caller = partition.has_result.has_waiters();
+    if (has_caller && needs_leader) start_direct_request(partition_id, request_id);
+    if (has_caller || heartbeat_time_ < partition.monitoring_end_time)
       heartbeat.partition_ids.push_back(partition_id);
   }
   const Deadline hedge_time = heartbeat_time_ + kHedgeDelay;
   TaskScope requests(runtime_);
-  requests.spawn(ask_relay(heartbeat.primary_id, heartbeat));
+  requests.spawn_immediately(ask_relay(heartbeat.primary_id, request_id, heartbeat));
   co_await requests.join(hedge_time);
   if (list_unanswered(heartbeat).empty()) co_return;
-  if (heartbeat.has_response) co_await runtime_.sleep_until(hedge_time);
+  const bool has_failed = !heartbeat.has_response && requests.get_task_count() == 0;
+  if (!has_failed) co_await runtime_.sleep_until(hedge_time);
   // After a pause of this process, the response may be waiting in its socket.
   co_await runtime_.yield();
-  if (!list_unanswered(heartbeat).empty()) {
-    const size_t count = heartbeat.has_response ? 1 : kSilentRelayHedgeCount;
-    for (const NodeId relay_id : relays_.select_backups(count, kHedgeDelay)) {
-      requests.spawn(ask_relay(relay_id, heartbeat));
+  const std::vector<PartitionId> late_ids = list_unanswered(heartbeat);
+  for (const PartitionId partition_id : late_ids)
+    partitions_.at(partition_id).late_request_id = request_id;
+  if (!late_ids.empty()) {
+    const bool is_silent =
+        has_failed || runtime_.get_time() - relay_response_time_ >= kRelaySilenceDuration;
+    for (const NodeId relay_id :
+         relays_.select_backups(is_silent ? kSilentRelayHedgeCount : 1, kHedgeDelay)) {
+      requests.spawn_immediately(ask_relay(relay_id, ++last_request_id_, heartbeat));
     }
   }
   co_await requests.join();
@@ -124,16 +140,17 @@ Task<void> SessionConfirmer::send_heartbeat() {
 std::vector<PartitionId> SessionConfirmer::list_unanswered(const Heartbeat& heartbeat) const {
   std::vector<PartitionId> partition_ids = heartbeat.partition_ids;
   std::erase_if(partition_ids, [&](PartitionId partition_id) {
-    return partitions_.at(partition_id).is_answered(heartbeat.first_request_id);
+    return partitions_.at(partition_id).relayed_request_id >= heartbeat.first_request_id;
   });
   return partition_ids;
 }
 
-Task<void> SessionConfirmer::ask_relay(NodeId relay_id, Heartbeat& heartbeat) {
+Task<void> SessionConfirmer::ask_relay(NodeId relay_id, RequestId request_id,
+                                       Heartbeat& heartbeat) {
   const std::optional<Peer> relay = cluster_view_.find_peer(relay_id);
   if (!relay) co_return;
   proto::ConfirmationRequest request;
-  request.set_request_id(++last_request_id_);
+  request.set_request_id(request_id);
   request.set_client_id(metadata_.get_client_id());
   for (const PartitionId partition_id : list_unanswered(heartbeat)) {
     request.add_partition_ids(partition_id);
@@ -144,9 +161,10 @@ Task<void> SessionConfirmer::ask_relay(NodeId relay_id, Heartbeat& heartbeat) {
   const std::vector<PartitionId> unanswered_ids = list_unanswered(heartbeat);
   if (!response) {
     if (!is_client_refusal(response.error())) co_return;
-    for (const PartitionId partition_id : unanswered_ids) start_direct_request(partition_id);
+    for (const PartitionId partition_id : unanswered_ids) handle_refusal(partition_id, request_id);
     co_return;
   }
+  relay_response_time_ = runtime_.get_time();
   relays_.record_response(relay_id);
   handle_relay_response(*response);
   const bool is_first = !std::exchange(heartbeat.has_response, true) && !unanswered_ids.empty();
@@ -162,10 +180,11 @@ void SessionConfirmer::handle_relay_response(const proto::ConfirmationResponse& 
       std::min(response.confirmed_partition_ids_size(), response.revocation_sequences_size());
   for (int index = 0; index < confirmed_count; ++index) {
     PartitionState& partition = partitions_[response.confirmed_partition_ids(index)];
-    if (request_id <= partition.registration_request_id || partition.is_answered(request_id) ||
-        partition.revocation_sequence == 0) {
+    // Another relay may have refused the later request.
+    if (request_id <= partition.relayed_request_id) continue;
+    partition.relayed_request_id = request_id;
+    if (request_id <= partition.registration_request_id || partition.revocation_sequence == 0)
       continue;
-    }
     partition.revocation_sequence =
         std::max(partition.revocation_sequence, response.revocation_sequences(index));
     record_result(partition, request_id, partition.session);
@@ -173,18 +192,24 @@ void SessionConfirmer::handle_relay_response(const proto::ConfirmationResponse& 
   for (const proto::PartitionConfirmation& leader : response.partitions()) {
     metadata_.record_leadership(leader.partition_id(),
                                 {leader.lineage(), leader.term(), leader.leader_id()});
-    if (!partitions_[leader.partition_id()].is_answered(request_id))
-      start_direct_request(leader.partition_id());
+    handle_refusal(leader.partition_id(), request_id);
   }
 }
 
-void SessionConfirmer::start_direct_request(PartitionId partition_id) {
+void SessionConfirmer::handle_refusal(PartitionId partition_id, RequestId request_id) {
+  PartitionState& partition = partitions_[partition_id];
+  partition.relayed_request_id = std::max(partition.relayed_request_id, request_id);
+  if (std::max(partition.result_request_id, partition.direct_request_id) < request_id)
+    start_direct_request(partition_id, ++last_request_id_);
+}
+
+void SessionConfirmer::start_direct_request(PartitionId partition_id, RequestId request_id) {
   PartitionState& partition = partitions_.at(partition_id);
-  partition.direct_request_id = ++last_request_id_;
+  partition.direct_request_id = request_id;
   partition.is_direct_request_due = partition.direct_request_count == kMaxDirectRequestCount;
   if (partition.is_direct_request_due) return;
   ++partition.direct_request_count;
-  tasks_.spawn(ask_leader(partition_id, partition.direct_request_id));
+  tasks_.spawn(ask_leader(partition_id, request_id));
 }
 
 Task<void> SessionConfirmer::ask_leader(PartitionId partition_id, RequestId request_id) {
@@ -193,7 +218,7 @@ Task<void> SessionConfirmer::ask_leader(PartitionId partition_id, RequestId requ
   request.set_verifies_leadership(true);
   const auto response = co_await send_request_(partition_id, std::move(request));
   --partition.direct_request_count;
-  if (partition.is_direct_request_due) start_direct_request(partition_id);
+  if (partition.is_direct_request_due) start_direct_request(partition_id, ++last_request_id_);
   if (!response) co_return record_result(partition, request_id, Failure(response.error()));
   if (response->status().registration_id() == partition.session.registration_id) {
     record_response(partition, *response);

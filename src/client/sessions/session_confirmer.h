@@ -24,8 +24,8 @@ struct SessionConfirmation {
 };
 
 // Confirms a client's sessions with all partitions by one heartbeat to a relay, and finds their new
-// leaders. It asks a leader itself only if the session has changed, or the cluster has no relays
-// yet. See docs/design/heartbeats.md.
+// leaders. It asks a leader itself only if the session is changing, the relays are late and the
+// leader allows it, or the cluster has no relays yet. See docs/design/heartbeats.md.
 class SessionConfirmer {
  public:
   // Sends the request to the partition's leader, and handles the notifications of the response.
@@ -43,9 +43,14 @@ class SessionConfirmer {
   void monitor_partition(PartitionId partition_id, Duration interval);
   // For the response to each of the session's own updates, in their order.
   void record_update(PartitionId partition_id, const proto::UpdateSessionResponse& response);
+  // For each new change that the leader has sent itself.
+  void record_notification(PartitionId partition_id) {
+    partitions_[partition_id].has_recent_notification = true;
+  }
 
  private:
-  // All requests to relays and leaders are numbered in the order of their sending.
+  // Requests to relays and leaders are numbered in the order of their sending. Those that start a
+  // heartbeat share an id.
   using RequestId = uint64_t;
 
   struct PartitionState {
@@ -55,19 +60,21 @@ class SessionConfirmer {
     uint64_t revocation_sequence = 0;
     // Earlier heartbeats had the sequence of another registration.
     RequestId registration_request_id = 0;
-    // The latest request that has a result, and the latest for which the leader has been asked.
+    bool allows_direct_heartbeats = false;
+    // The latest request that has a result, that a relay has answered, that no relay had answered
+    // at the time of its hedge, and for which the leader has been asked.
     RequestId result_request_id = 0;
+    RequestId relayed_request_id = 0;
+    RequestId late_request_id = 0;
     RequestId direct_request_id = 0;
     Result<SessionConfirmation> result;
     // A further request to the leader waits for one of those in progress.
     int direct_request_count = 0;
     bool is_direct_request_due = false;
+    // Since the last heartbeat.
+    bool has_recent_notification = false;
     WaitQueue has_result;
     TimePoint monitoring_end_time;
-
-    bool is_answered(RequestId request_id) const {
-      return std::max(result_request_id, direct_request_id) >= request_id;
-    }
   };
 
   struct Heartbeat {
@@ -80,12 +87,13 @@ class SessionConfirmer {
   bool has_relays() const;
   void schedule_heartbeat();
   Task<void> send_heartbeat();
-  // Returns its partitions that no relay has answered, and whose leaders have not been asked since.
+  // Returns its partitions that no relay has answered.
   std::vector<PartitionId> list_unanswered(const Heartbeat& heartbeat) const;
   // Asks for those. A relay that answers before the primary one replaces it.
-  Task<void> ask_relay(NodeId relay_id, Heartbeat& heartbeat);
+  Task<void> ask_relay(NodeId relay_id, RequestId request_id, Heartbeat& heartbeat);
   void handle_relay_response(const proto::ConfirmationResponse& response);
-  void start_direct_request(PartitionId partition_id);
+  void handle_refusal(PartitionId partition_id, RequestId request_id);
+  void start_direct_request(PartitionId partition_id, RequestId request_id);
   Task<void> ask_leader(PartitionId partition_id, RequestId request_id);
   static void record_response(PartitionState& partition,
                               const proto::UpdateSessionResponse& response);
@@ -102,6 +110,7 @@ class SessionConfirmer {
   std::map<PartitionId, PartitionState> partitions_;
   RequestId last_request_id_ = 0;
   TimePoint heartbeat_time_;
+  TimePoint relay_response_time_;
   bool is_heartbeat_scheduled_ = false;
   std::shared_ptr<void> subscription_;
   TaskScope tasks_;

@@ -171,8 +171,9 @@ void SessionSet::handle_status(const proto::SessionStatus& status) {
         std::erase(session.handled_change_ids, change.change_id()) > 0) {
       acknowledge_change(partition_id, change.change_id());
     }
-    if (session.received_change_ids.insert(change.change_id()).second)
-      handle_change(partition_id, change);
+    if (!session.received_change_ids.insert(change.change_id()).second) continue;
+    confirmer_.record_notification(partition_id);
+    handle_change(partition_id, change);
   }
 }
 

@@ -14,8 +14,6 @@ constexpr Duration kCheckInterval = 10ms;
 // After the relays have missed most watchers, because either are slow.
 constexpr Duration kSuspensionDuration = 2s;
 
-static_assert(ChangeForwarder::kMinWatcherCount == 4 * kMaxRelayCount);
-
 }  // namespace
 
 ChangeForwarder::ChangeForwarder(Replica& replica, RpcClient& rpc_client,

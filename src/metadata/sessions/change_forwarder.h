@@ -11,8 +11,8 @@ namespace quorumfs {
 // It only saves messages: the caller notifies each watcher that has not acknowledged afterwards.
 class ChangeForwarder {
  public:
-  // The messages to the relays then cost at most a quarter of those to the watchers.
-  static constexpr size_t kMinWatcherCount = 64;
+  // The leader notifies fewer watchers in about the time that two further transmissions take.
+  static constexpr size_t kMinWatcherCount = 128;
 
   ChangeForwarder(Replica& replica, RpcClient& rpc_client, const ClusterView& cluster_view,
                   ClientSessionTable& sessions);

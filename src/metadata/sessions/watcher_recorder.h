@@ -49,6 +49,7 @@ class WatcherRecorder {
   bool is_registering(uint64_t client_id) const {
     return registering_client_ids_.contains(client_id);
   }
+  size_t get_watching_client_count() const { return watching_client_ids_.size(); }
   // Returns the clients with an unfinished registration that may have watched the file.
   std::vector<uint64_t> list_registering_clients(FileHandle handle) const;
 

@@ -34,8 +34,6 @@ class ChangeForwardingTest : public RelayFixture {
     for (const Reader& reader : readers) get_holder(reader).update_delay = delay;
   }
 
-  static Task<void> expect_success(Task<Result<void>> task) { EXPECT_TRUE(is_ok(co_await task)); }
-
   // The writer's own holder gets no notification, so the version is not recorded.
   Task<Result<void>> write_as_watcher(Client& client, uint64_t offset) {
     QFS_CO_RETURN_IF_ERROR(co_await client.write_file(file, offset, Buffer::copy_from("x")));

@@ -9,6 +9,7 @@
 #include "metadata/state/partition.h"
 #include "protocol/heartbeat_methods.h"
 #include "protocol/relay_selection.h"
+#include "protocol/session_methods.h"
 #include "simulation/cluster/relay_fixture.h"
 
 namespace quorumfs {
@@ -87,7 +88,8 @@ INSTANTIATE_TEST_SUITE_P(Faults, RelayFaultTest,
 TEST_P(RelayFaultTest, ClientKeepsItsLeasesAndWriterDoesNotWait) {
   const Reader& reader = add_reader({file, {make_inode_id(1 - kPartitionId, 9), 1}});
   wait_for_leases();
-  const double update_count = count_requests("update_session");
+  // Otherwise the leaders themselves could renew the leases.
+  block_metadata_nodes(reader.host.get_name());
   for (int fault_count = 0; fault_count < 4; ++fault_count) {
     const int index = find_busiest_relay();
     SimulatedHost& relay = cluster.get_host(index);
@@ -105,8 +107,49 @@ TEST_P(RelayFaultTest, ClientKeepsItsLeasesAndWriterDoesNotWait) {
     simulator.run_for(500ms);
     EXPECT_NE(find_busiest_relay(), index);
   }
-  EXPECT_EQ(count_requests("update_session"), update_count);
+  simulator.unblock_all_links();
+  simulator.run_for(4s);
   EXPECT_LT(measure_change(), 50ms);
+  EXPECT_EQ(reader.count_expiries(), 0);
+}
+
+TEST_F(HeartbeatRelayTest, OnlyAFewWatchersAskTheLeaderWhileTheRelaysAreSlow) {
+  const auto count_updates_beside_slow_relays = [&] {
+    wait_for_leases();
+    const auto set_delays = [&](Duration delay) {
+      for (int index = kVoterCount; index < cluster.get_node_count(); ++index)
+        cluster.get_host(index).set_network_delay(delay);
+    };
+    const double update_count = count_requests("update_session");
+    set_delays(100ms);
+    simulator.run_for(1s);
+    set_delays(0s);
+    return count_requests("update_session") - update_count;
+  };
+  while (readers.size() < kMaxDirectWatcherCount) add_reader({file});
+  EXPECT_LE(count_updates_beside_slow_relays(), 14 * kMaxDirectWatcherCount);
+  for (const Reader& reader : readers) ASSERT_EQ(reader.count_expiries(), 0);
+  add_reader({file});
+  // The response to the first request withdraws the permission.
+  EXPECT_LE(count_updates_beside_slow_relays(), kMaxDirectWatcherCount);
+}
+
+TEST_F(HeartbeatRelayTest, WatcherOfAChangingFileAsksTheLeaderWithoutWaitingForARefusal) {
+  const Reader& reader = add_reader({file});
+  reader.holders.front()->update_delay = 100ms;
+  // A relay is not late yet, but its refusal and the request to the leader exceed the lease.
+  reader.host.set_network_delay(25ms);
+  cluster.get_host(find_leader()).set_link_delay(reader.host, 85ms);
+  for (int index = kVoterCount; index < cluster.get_node_count(); ++index)
+    cluster.get_host(index).set_link_delay(reader.host, 30ms);
+  TaskScope scope(writer->get_runtime());
+  const auto start_changes = [&](Duration duration) {
+    for (; duration > 0s; duration -= 20ms, simulator.run_for(20ms))
+      scope.spawn(expect_success(change_file()));
+  };
+  start_changes(1s);
+  reader.holders.front()->reset_expiry_count();
+  start_changes(2s);
   EXPECT_EQ(reader.count_expiries(), 0);
 }
 
@@ -229,6 +272,7 @@ TEST_F(HeartbeatRelayTest, DeposedLeaderConfirmsNothing) {
 TEST_F(ManyPartitionsRelayTest, SlowOrSilentLeaderDelaysNoOtherPartition) {
   const Reader& reader = add_reader(make_handle_per_partition(kPartitionCount));
   wait_for_leases();
+  block_metadata_nodes(reader.host.get_name());
   const int leader_index = find_leader();
   for (int index = kVoterCount; index < cluster.get_node_count(); ++index) {
     simulator.block_both_directions(cluster.get_host(leader_index).get_name(),

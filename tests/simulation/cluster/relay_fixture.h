@@ -98,6 +98,8 @@ class RelayFixture : public testing::Test {
     co_return {};
   }
 
+  static Task<void> expect_success(Task<Result<void>> task) { EXPECT_TRUE(is_ok(co_await task)); }
+
   Duration measure_change() {
     const TimePoint start_time = simulator.get_time();
     get_value(run_as_writer(change_file()));
