@@ -30,6 +30,7 @@ The options for a design, their measurements, and the choice.
 - [An SSD for young data](decisions/fast-disk.md)
 - [Speed of the file commands and the Python module](decisions/file-commands-and-libraries.md)
 - [The fleet procedure measures mounts beside a floor](decisions/fleet-on-mounts.md)
+- [Changes through relays](decisions/forwarded-changes.md)
 - [`fsck` by sequential scans](decisions/fsck-scans.md)
 - [Restarting on a full file system](decisions/full-file-system.md)
 - [Heartbeats through relays](decisions/heartbeat-relays.md)
@@ -320,6 +321,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [A write that timed out applied after a truncation](bugs/late-write.md)
 - [A change of leader discarded the stores to a page that another mount kept writing](bugs/leader-change-discards-stores.md)
 - [Frequent changes of leader kept the lock of a dead mount](bugs/leader-changes-keep-locks.md)
+- [A lease outlasted its watch](bugs/lease-after-watch-timeout.md)
 - [Recovering one writer's leases overloaded the cluster](bugs/lease-recovery-of-many-files.md)
 - [Appends to leased files got `outcome_unknown`](bugs/leased-append-unknown.md)
 - [The library exhausted its descriptors on a large cluster](bugs/library-descriptors.md)

@@ -21,10 +21,12 @@ Revocations need no log entry, because all sessions end with their term. A seque
 
 ## The model
 
-`tests/model/heartbeat_relay.pml` has 1.3 to 3.6 million states, depending on the variant. Each of ten omitted rules gives a lease that outlasts an unknown change.
+`tests/model/heartbeat_relay.pml` has 2.9 million states with one change and a new term, and 0.5 million with two changes in one term. Each of eleven omitted rules gives a lease that outlasts an unknown change.
 
 One rule was not in the first design. A heartbeat used to renew its session too. A client that reaches only relays now loses its session after 15 s while its lease is valid, and the next change would not wait.
 So the leader revokes such a session one timeout before it drops the watches.
+
+The first model had one change, and so missed [a bug of 0.7.0](../bugs/lease-after-watch-timeout.md) that needs two.
 
 Eight bugs were planted in the code. The simulations found six at once. The omitted wait for the next round, and an ignored change of lineage in a restore, needed a further test each.
 

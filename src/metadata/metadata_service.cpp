@@ -204,8 +204,15 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     QFS_CO_RETURN_IF_ERROR(co_await load_watched_files(
         partition, request, is_repeated, table.get_load_mutex(), request_context.deadline));
   }
+  const bool confirms_leases = request.verifies_leadership() || !request.added_files().empty();
   proto::UpdateSessionResponse response;
   while (PartitionLeader* leader = partition.find_leader()) {
+    if (const auto session = leader->get_sessions().find_session(request.client_id());
+        confirms_leases && session && session->is_revoked) {
+      if (co_await session->get_progress_queue().wait(request_context.deadline)) continue;
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the watches of client_id={:x} are being revoked", request.client_id());
+    }
     FileWatchTable& table = leader->get_file_watch_table();
     if (const auto batch =
             table.get_recorder().find_pending_batch(request.awaited_record_sequence())) {
@@ -215,6 +222,7 @@ Task<Result<proto::UpdateSessionResponse>> handle_update_session(
     }
     ClientSession& session = leader->get_sessions().update_session(request, connection_id);
     table.update_watches(request, session, response);
+    if (confirms_leases) session.confirmation_time = partition.get_runtime().get_time();
     *response.mutable_status() = session.report_status();
     response.set_lock_timeout_ms(partition.get_context().options.lock_timeout / 1ms);
     response.set_watch_timeout_ms(partition.get_context().options.watch_timeout / 1ms);

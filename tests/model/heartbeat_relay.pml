@@ -6,24 +6,30 @@
  * A term has one session table, whose id stands for the random start of its revocation sequence.
  * Each WITHOUT_* macro removes one rule. */
 #define TIMEOUT 2
+#ifndef CHANGE_COUNT
+#define CHANGE_COUNT 1
+#endif
+/* 1 excludes elections and restores. */
+#ifndef MAX_TABLE_ID
 #define MAX_TABLE_ID 2
+#endif
 #define MAX_REVOCATION_COUNT 2
 
 /* The partition. Its revocation log keeps only the last entry. */
-bit version;
-bit acknowledged_version;
+byte version, acknowledged_version, awaited_version;
 byte table_id = 1;
 byte revocation_count;
 byte own_revocation_number;
 bool is_watched = true;
 bool is_awaited;
 bool is_announced;
-byte change_timer, silence_timer, term_timer;
+bool is_revoked;
+byte confirmation_timer, change_timer, silence_timer, term_timer;
 /* The deposed leader still has the client's watch. */
 bool has_deposed_leader;
 
 /* The client. */
-bit known_version;
+byte known_version;
 byte known_table_id = 1;
 byte known_count;
 byte lease_timer;
@@ -37,7 +43,7 @@ byte confirmation_table_id, confirmation_count;
 bool lists_revocation, lists_client;
 /* The response of the relay or of the leader. */
 bool has_response;
-bit response_version;
+byte response_version;
 byte response_timer, response_table_id, response_count;
 
 #define count_down(timer) timer = (timer > 0 -> timer - 1 : 0)
@@ -56,7 +62,8 @@ inline clear_response() {
 }
 inline log_revocation() { revocation_count++; own_revocation_number = revocation_count }
 inline drop_watch() {
-  is_watched = false; is_awaited = false; is_announced = false; change_timer = 0; silence_timer = 0
+  is_watched = false; is_awaited = false; is_announced = false; change_timer = 0; silence_timer = 0;
+  is_revoked = false; awaited_version = 0; confirmation_timer = 0
 }
 inline start_term() {
   has_deposed_leader = true; revocation_count = 0; own_revocation_number = 0; drop_watch()
@@ -70,7 +77,8 @@ end:
   do
   :: d_step {
        count_down(lease_timer); count_down(heartbeat_timer); count_down(response_timer);
-       count_down(change_timer); count_down(silence_timer); count_down(term_timer) }
+       count_down(change_timer); count_down(silence_timer); count_down(term_timer);
+       count_down(confirmation_timer) }
 
   /* The client. */
   :: d_step { !has_heartbeat ->
@@ -78,7 +86,7 @@ end:
        heartbeat_count = known_count }
   :: d_step { has_response ->
        known_table_id = response_table_id; known_count = response_count;
-       known_version = known_version | response_version;
+       known_version = (response_version > known_version -> response_version : known_version);
 #ifdef WITHOUT_SEND_TIME
        response_timer = TIMEOUT;
 #endif
@@ -86,9 +94,13 @@ end:
        clear_response() }
   /* A notification, and its acknowledgement. */
   :: d_step { is_watched -> known_version = version }
-  :: d_step { is_awaited && known_version == version -> is_awaited = false; change_timer = 0 }
+  :: d_step { is_awaited && !is_revoked && known_version >= awaited_version ->
+       is_awaited = false; change_timer = 0; awaited_version = 0 }
   /* A direct heartbeat passes a read barrier. It registers the watch again, and has the changes. */
-  :: d_step { !has_response ->
+  :: d_step { !has_response && !is_revoked ->
+#if CHANGE_COUNT > 1 && !defined(WITHOUT_WAIT_AFTER_TIMEOUT)
+       confirmation_timer = TIMEOUT;
+#endif
        has_response = true; response_timer = TIMEOUT; response_version = version;
        response_table_id = table_id; response_count = revocation_count;
        is_watched = true; is_announced = false; silence_timer = 0 }
@@ -139,13 +151,19 @@ end:
   :: d_step { has_query && has_deposed_leader ->
        has_query = false; has_confirmation = true; confirmation_table_id = 1 }
 #endif
-  :: d_step { version == 0 -> version = 1 }
-  :: d_step { version == 1 && !is_awaited && term_timer == 0 &&
-              (!is_watched || known_version == 1) -> acknowledged_version = 1 }
+  :: d_step { version < CHANGE_COUNT -> version++ }
+  :: d_step { term_timer == 0 && (!is_watched || known_version == version) ->
+       acknowledged_version = version }
   /* The timeout starts at any time: after a forwarding, or when a writer repeats its change. */
   :: d_step { version > acknowledged_version && is_watched && !is_awaited ->
-       is_awaited = true; change_timer = TIMEOUT }
-  :: d_step { is_awaited && change_timer == 0 && revocation_count < MAX_REVOCATION_COUNT ->
+       is_awaited = true; change_timer = TIMEOUT; awaited_version = version }
+  /* At its end the writer is answered, but the watch outlasts the last direct confirmation. */
+  :: d_step { is_awaited && change_timer == 0 && term_timer == 0 && confirmation_timer > 0 ->
+       is_revoked = true;
+       acknowledged_version =
+           (awaited_version > acknowledged_version -> awaited_version : acknowledged_version) }
+  :: d_step { is_awaited && change_timer == 0 && confirmation_timer == 0 &&
+              revocation_count < MAX_REVOCATION_COUNT ->
        log_revocation(); drop_watch() }
   /* The end of a session whose renewals do not reach the leader. */
   :: d_step { is_watched && !is_announced && revocation_count < MAX_REVOCATION_COUNT ->
@@ -158,13 +176,13 @@ end:
   /* The revocation of another client. */
   :: d_step { revocation_count < MAX_REVOCATION_COUNT -> revocation_count++ }
   /* An election. */
-  :: d_step { !has_deposed_leader -> table_id = MAX_TABLE_ID; start_term();
+  :: d_step { MAX_TABLE_ID > 1 && !has_deposed_leader -> table_id = MAX_TABLE_ID; start_term();
 #ifndef WITHOUT_WAIT_AFTER_ELECTION
        term_timer = TIMEOUT
 #endif
      }
   /* A restore loses the watcher records, and can repeat a term. */
-  :: d_step { !has_deposed_leader -> start_term();
+  :: d_step { MAX_TABLE_ID > 1 && !has_deposed_leader -> start_term();
 #ifndef WITHOUT_RANDOM_SEQUENCE
        table_id = MAX_TABLE_ID;
 #endif

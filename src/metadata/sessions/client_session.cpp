@@ -100,6 +100,7 @@ bool ClientSession::has_other_change(const proto::WatchNotification& change) con
 void ClientSession::reset_registration() {
   registration_id_ = runtime_.get_random() | 1;
   is_registered = false;
+  is_revoked = false;
   changes_.clear();
   unsent_changes_.clear();
   progressed_.notify_all();

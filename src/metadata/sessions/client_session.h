@@ -53,6 +53,10 @@ class ClientSession {
   TimePoint renewal_time;
   // Of the last read that has renewed the leases.
   TimePoint lease_renewal_time;
+  // Of the last response that has started or renewed the leases of watches.
+  TimePoint confirmation_time;
+  // A change has timed out, and the watches stay only until those leases have ended.
+  bool is_revoked = false;
   absl::btree_set<FileHandle> watched_files;
   // The highest UpdateSessionRequest::sequence.
   uint64_t update_sequence = 0;

@@ -47,7 +47,8 @@ ClientSession& ClientSessionTable::update_session(const proto::UpdateSessionRequ
   for (const uint64_t change_id : request.acknowledged_change_ids()) {
     session.acknowledge_change(change_id);
   }
-  if (!session.has_unacknowledged_changes()) revocations_.remove_awaited_client(client_id);
+  if (!session.has_unacknowledged_changes() && !session.is_revoked)
+    revocations_.remove_awaited_client(client_id);
   entries_.at(client_id).revocation_time.reset();
   session.update_sequence = std::max(session.update_sequence, request.sequence());
   if (const uint64_t holder_id = request.claim_holder_id();

@@ -328,9 +328,26 @@ Task<void> FileWatchTable::wait_for_acknowledgements(ChangeBatch batch, Notifica
       continue;
     }
     timeout_counter_.Increment();
-    reset_registration(client_id);
+    revoke_watches(client_id, session);
   }
   for (const MutationId& mutation_id : batch.mutation_ids) finish_change(mutation_id);
+}
+
+// A response during the timeout had the change, but its lease also covers the later ones.
+void FileWatchTable::revoke_watches(uint64_t client_id,
+                                    const std::shared_ptr<ClientSession>& session) {
+  if (runtime_.get_time() >= session->confirmation_time + timeout_)
+    return reset_registration(client_id);
+  if (!std::exchange(session->is_revoked, true))
+    tasks_.spawn(reset_after_leases(client_id, session));
+}
+
+Task<void> FileWatchTable::reset_after_leases(uint64_t client_id,
+                                              std::shared_ptr<ClientSession> session) {
+  if (!co_await session->get_progress_queue().wait_until([&] { return !session->is_revoked; },
+                                                         session->confirmation_time + timeout_)) {
+    reset_registration(client_id);
+  }
 }
 
 void FileWatchTable::add_pending_change(MutationId mutation_id) {

@@ -86,6 +86,9 @@ class FileWatchTable {
   // Removes the sessions that acknowledge through a relay.
   Task<void> forward_notification(Notification notification, Sessions& sessions);
   Task<void> send_deferred_changes(FileHandle handle, TimePoint send_time);
+  // For a client that has not acknowledged a change in time.
+  void revoke_watches(uint64_t client_id, const std::shared_ptr<ClientSession>& session);
+  Task<void> reset_after_leases(uint64_t client_id, std::shared_ptr<ClientSession> session);
   void remove_watches(uint64_t client_id, const ClientSession& session);
 
   Runtime& runtime_;

@@ -347,6 +347,46 @@ TEST_F(HeartbeatRelayTest, RelayRefusesMalformedHeartbeatsAndNamesNoOtherClient)
   EXPECT_THAT(response.partitions(0).revoked_client_ids(), testing::IsEmpty());
 }
 
+class DirectHeartbeatTest : public RelayFixture,
+                            public testing::WithParamInterface<FeatureVersion> {
+ protected:
+  DirectHeartbeatTest() : RelayFixture(make_relay_options(2, GetParam())) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Version, DirectHeartbeatTest,
+                         testing::Values(kHeartbeatRelayFeature.version - 1, kMaxFeatureVersion));
+
+TEST_P(DirectHeartbeatTest, LeaseThatWasRenewedDuringATimeoutCoversTheNextChange) {
+  const Reader& reader = add_reader({file});
+  wait_for_leases();
+  LeaseHolder& holder = *reader.holders.front();
+  holder.update_delay = 1min;
+  TaskScope scope(writer->get_runtime());
+  scope.spawn(expect_success(change_file()));
+  simulator.run_for(kWatchTimeout - 10ms);
+  simulator.isolate_host(reader.host.get_name());
+  ASSERT_TRUE(simulator.run_until([&] { return scope.get_task_count() == 0; }, 20ms));
+  ASSERT_TRUE(holder.has_lease());
+  EXPECT_LT(measure_change(), kWatchTimeout);
+  EXPECT_FALSE(holder.has_lease());
+  EXPECT_LT(measure_change(), 50ms);
+}
+
+TEST_P(DirectHeartbeatTest, WatcherThatHasTimedOutRenewsNothingUntilItRegistersAgain) {
+  const Reader& reader = add_reader({file});
+  wait_for_leases();
+  SessionSet& sessions = reader.client->get_session_set();
+  const uint64_t registration_id = sessions.get_registration_id(kPartitionId);
+  reader.holders.front()->update_delay = kWatchTimeout + 20ms;
+  measure_change();
+  // The acknowledgement arrives in this time.
+  simulator.run_for(40ms);
+  EXPECT_NE(get_value(simulator.run_task(reader.host, sessions.confirm_session(kPartitionId)))
+                .registration_id,
+            registration_id);
+  wait_for_leases();
+}
+
 class RelayUpgradeTest : public RelayFixture {
  protected:
   RelayUpgradeTest() : RelayFixture(make_relay_options(2, kHeartbeatRelayFeature.version - 1)) {}
