@@ -67,7 +67,7 @@ def pytest_runtest_makereport(item: pytest.Item) -> Iterator[None]:
     path = getattr(item, "funcargs", {}).get("tmp_path")
     if report.when != "teardown" or not path or FAILURE_DIRECTORY not in item.config.stash:
         return
-    if item.stash[HAS_FAILED]:
+    if item.stash[HAS_FAILED] and path.exists():
         directory = item.config.stash[FAILURE_DIRECTORY]
         directory.mkdir(exist_ok=True)
         subprocess.run(["cp", "--archive", "--one-file-system", path, directory])
