@@ -1,11 +1,11 @@
 #include "library/session.h"
 
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include "common/background_thread.h"
 #include "common/memory_headroom.h"
 #include "fuse/caller/foreign_locks.h"
+#include "io/process/high_descriptors.h"
 #include "library/session_registry.h"
 
 namespace quorumfs::api::detail {
@@ -68,10 +68,7 @@ Session::Session(const ClientConfig& config)
       network_(get_value_or_throw(create_configured_network(loop_, config))),
       client_(std::make_unique<Client>(loop_, *network_, config.seeds, config.options)) {
   enable_lock_fencing(*client_);
-  // The other half of the descriptors is the application's.
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  client_->get_rpc_client().set_socket_limit(descriptor_limit.rlim_cur / 2);
+  client_->get_rpc_client().set_socket_limit(enable_high_descriptors());
   check_thread_headroom();
   thread_ =
       start_background_thread([this] { run_until_allocation_failure([this] { loop_.run(); }); });

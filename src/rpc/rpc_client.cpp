@@ -50,6 +50,7 @@ class RpcClient::Channel {
     // use needs no packets for acknowledgements alone, and its responses can share packets.
     if (datagrams_ && request.allows_datagrams && request.node_id != 0 && pending_calls_.empty()) {
       last_use_time_ = runtime_.get_time();
+      has_used_datagrams_ = true;
       const FrameHeader header{.method_id = request.method_id, .node_id = request.node_id};
       co_await datagrams_->try_exchange(call, header, request.body, request.deadline);
       if (call.result) co_return std::move(*call.result);
@@ -112,6 +113,7 @@ class RpcClient::Channel {
   }
 
   void start_connecting() {
+    has_used_datagrams_ = datagrams_ != nullptr;
     if (datagrams_ && !datagrams_->is_suspended()) return datagrams_->start_opening();
     if (runtime_.get_time() >= reconnect_time_) record_use(runtime_.get_time());
   }
@@ -127,6 +129,8 @@ class RpcClient::Channel {
     }
   }
 
+  // A channel that only reads opens no datagram socket.
+  size_t count_sockets() const { return has_used_datagrams_ ? 2 : 1; }
   TimePoint get_last_use_time() const { return last_use_time_; }
   bool is_idle(TimePoint now) const { return now - last_use_time_ >= kIdleTimeout; }
 
@@ -231,6 +235,7 @@ class RpcClient::Channel {
   std::unique_ptr<DatagramChannel> datagrams_;
   std::unique_ptr<FrameConnection> connection_;
   bool has_sent_hello_ = false;
+  bool has_used_datagrams_ = false;
   Callback discard_connection_{[this] { connection_.reset(); }};
   absl::btree_map<uint64_t, PendingCall*> pending_calls_;
   uint64_t last_request_id_ = 0;
@@ -261,10 +266,11 @@ struct RpcClient::State {
     runtime.schedule_at(idle_timer, runtime.get_time() + kIdleTimeout / 2);
   }
 
-  // A channel has a connection, and on the datagram lane a second socket.
   size_t count_sockets() const {
-    size_t socket_count = datagram_lane ? lanes[static_cast<int>(*datagram_lane)].size() : 0;
-    for (const Channels& channels : lanes) socket_count += channels.size();
+    size_t socket_count = 0;
+    for (const Channels& channels : lanes) {
+      for (const auto& [key, channel] : channels) socket_count += channel->count_sockets();
+    }
     return socket_count;
   }
 

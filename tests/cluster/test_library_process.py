@@ -214,6 +214,34 @@ os._exit(0)
             raise
 
 
+def test_sockets_beyond_the_soft_descriptor_limit_stay_open(shared_cluster, path):
+    with quorumfs.FileSystem(shared_cluster.config_path).open(path, "wb") as file:
+        file.write(bytes(20_000))
+    program = """
+import os, resource, stat, sys, quorumfs
+resource.setrlimit(resource.RLIMIT_NOFILE, (20, 1024))
+file = quorumfs.FileSystem(overrides={"client.read_cache_bytes": 0}).open(sys.argv[1], "rb")
+
+def read_and_list_sockets():
+    assert file.pread(20_000, 0) == bytes(20_000)
+    sockets = {}
+    for number in range(3, 1024):
+        try:
+            if stat.S_ISSOCK((status := os.fstat(number)).st_mode):
+                sockets[status.st_ino] = number
+        except OSError:
+            pass
+    return sockets
+
+first_sockets, later_sockets = read_and_list_sockets(), read_and_list_sockets()
+kept_numbers = [number for inode, number in first_sockets.items() if inode in later_sockets]
+assert sum(number >= 20 for number in kept_numbers) >= 11, (first_sockets, later_sockets)
+del file
+assert resource.getrlimit(resource.RLIMIT_NOFILE) == (20, 1024)
+"""
+    run_python_program(shared_cluster, program, path)
+
+
 def test_reads_from_many_nodes_leave_descriptors_for_the_application(start_cluster):
     """Scales 1,024 descriptors for 600 nodes, with 25 that do not depend on the cluster."""
     cluster = start_cluster(node_count=40, mount_count=0, settings={

@@ -14,7 +14,7 @@
 #include "io/network/host_resolver.h"
 #include "io/network/socket_address.h"
 #include "io/network/udp_socket.h"
-#include "io/process/descriptor.h"
+#include "io/process/high_descriptors.h"
 #include "io/runtime/admission_queue.h"
 
 namespace quorumfs {
@@ -52,7 +52,8 @@ Result<SocketAddress> resolve_listen_address(const std::string& address) {
 
 // Accepted sockets inherit these options from the listening socket.
 Descriptor create_socket(const SocketAddress& address) {
-  Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0));
+  Descriptor socket = move_above_soft_limit(
+      Descriptor(::socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0)));
   if (socket.get_number() < 0) return socket;
   socket.set_socket_option(IPPROTO_TCP, TCP_NODELAY, 1);
   socket.set_socket_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMs);

@@ -6,7 +6,7 @@
 #include <bit>
 #include <cstring>
 
-#include "io/process/descriptor.h"
+#include "io/process/high_descriptors.h"
 #include "io/runtime/admission_queue.h"
 
 namespace quorumfs {
@@ -51,8 +51,8 @@ const ProtocolConstants& get_protocol_constants(const SocketAddress& address) {
 }
 
 Descriptor create_udp_socket(const SocketAddress& address) {
-  return Descriptor(
-      ::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  return move_above_soft_limit(Descriptor(
+      ::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)));
 }
 
 class ConnectedUdpSocket final : public DatagramSocket {
