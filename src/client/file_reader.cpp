@@ -75,7 +75,7 @@ Task<Result<Buffer>> FileReader::read_file(FileHandle handle, uint64_t offset, u
   }
   offset = std::min(offset, kMaxFileSize);
   const Range range{offset, std::min(offset + length, kMaxFileSize)};
-  if (reads_ahead) sequence_prefetcher_.record_read(handle, offset, length);
+  if (reads_ahead && sequence_prefetcher_.record_read(handle, offset, length)) reads_ahead = false;
   const TimePoint start_time = runtime_.get_time();
   ReadDeadline deadline(start_time, start_time + options_.operation_timeout);
   for (int restart_count = 0;; ++restart_count) {

@@ -55,18 +55,20 @@ void SequencePrefetcher::record_entry(InodeId directory_id, std::string_view nam
   File& file = files_[attributes.handle];
   // A file that has been read whole may be played again.
   file = {directory_id, std::move(*numbered_name), attributes.size,
-          file.read_bytes < attributes.size ? file.read_bytes : 0};
+          file.read_bytes < attributes.size ? file.read_bytes : 0,
+          file.size == attributes.size ? file.prefetch_expiry_time : TimePoint()};
 }
 
-void SequencePrefetcher::record_read(FileHandle handle, uint64_t offset, uint64_t length) {
+bool SequencePrefetcher::record_read(FileHandle handle, uint64_t offset, uint64_t length) {
   const auto found = files_.find(handle);
-  if (found == files_.end() || offset >= found->second.size) return;
+  if (found == files_.end() || offset >= found->second.size) return false;
   File& file = found->second;
   length = std::min(length, file.size - offset);
   Sequence& sequence = find_or_add_sequence(file);
   if (file.read_bytes == 0 && sequence.handle != handle) advance_sequence(sequence, handle, file);
   file.read_bytes += length;
   if (sequence.handle == handle) sequence.file.read_bytes += length;
+  return runtime_.get_time() < file.prefetch_expiry_time;
 }
 
 SequencePrefetcher::Sequence& SequencePrefetcher::find_or_add_sequence(const File& file) {
@@ -118,6 +120,10 @@ Task<void> SequencePrefetcher::fetch_following_files(Sequence& sequence) {
         co_await look_up_entry_(file.directory_id, file.name.format_with_number(number));
     if (!attributes || !attributes->is_regular_file()) co_return;
     co_await fetch_file_(attributes->handle, std::min(attributes->size, sequence.max_file_bytes));
+    if (const auto found = files_.find(attributes->handle);
+        found != files_.end() && attributes->size <= sequence.max_file_bytes) {
+      found->second.prefetch_expiry_time = runtime_.get_time() + kActivePeriod;
+    }
   }
 }
 

@@ -40,8 +40,8 @@ class SequencePrefetcher {
 
   // Call it for a file that may be read next.
   void record_entry(InodeId directory_id, std::string_view name, const FileAttributes& attributes);
-  // Call it when a read starts.
-  void record_read(FileHandle handle, uint64_t offset, uint64_t length);
+  // Call it when a read starts. Returns true if the whole file has just been prefetched.
+  bool record_read(FileHandle handle, uint64_t offset, uint64_t length);
 
  private:
   struct File {
@@ -49,6 +49,8 @@ class SequencePrefetcher {
     NumberedName name;
     uint64_t size = 0;
     uint64_t read_bytes = 0;
+    // Until then its prefetched bytes are expected in the cache.
+    TimePoint prefetch_expiry_time;
   };
   struct Sequence {
     explicit Sequence(Runtime& runtime) : tasks(runtime) {}
