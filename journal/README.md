@@ -35,6 +35,7 @@ The options for a design, their measurements, and the choice.
 - [Restarting on a full file system](decisions/full-file-system.md)
 - [Heartbeats through relays](decisions/heartbeat-relays.md)
 - [The history checker](decisions/history-checker.md)
+- [Caches for hot data](decisions/hot-data-caches.md)
 - [Isolating a hung disk](decisions/hung-disks.md)
 - [Write-once trees, published trees and temporary files](decisions/immutable-trees.md)
 - [Incremental backups, and interrupted restores](decisions/incremental-backups.md)
@@ -86,6 +87,7 @@ The options for a design, their measurements, and the choice.
 - [The controller resumes an interrupted namespace repair](decisions/resuming-the-namespace-repair.md)
 - [A backup retains only the segments that it refers to](decisions/retention-scopes.md)
 - [Runtime, cancellation and RPC](decisions/runtime-and-rpc.md)
+- [Read-ahead across a numbered sequence](decisions/sequence-prefetch.md)
 - [Replacing voters that stay slow, and balancing leaders by load](decisions/slow-voter-replacement.md)
 - [The small-write path](decisions/small-write-path.md)
 - [Snapshot diffs and mirrors](decisions/snapshot-diff-and-mirror.md)

@@ -43,10 +43,16 @@ Real processes on 3 shared cores: 60 clients read 30 MB from 16 nodes with links
 | Fixed send window of 8 MiB, mounts (3 runs) | 19 to 23 | 2.0 to 2.3 | 105 to 128 |
 | Adaptive window, and 2 s before a busy node stalls, mounts | 12.1 | 1.23 | 50 |
 | The same, with one scheduler group per node | 9.5 | 1.07 | 0 |
+| The same, 28 nodes (2 runs) | 10.1, 12.2 | 1.03, 1.30 | 0 |
+| The same, library | 8.0 | 1.02 | 0 |
+| The same, 24 mounts and 80 Mbit/s (2 runs) | 9.3 | 1.38, 1.39 | 0 |
+| 2 s before any stall during congestion: 24 mounts (2 runs) | 8.1, 8.3 | 1.10, 1.11 | 0 |
+| The same, 60 mounts, which saturate the cores (2 runs) | 11.9, 12.7 | 1.03, 1.04 | 0 |
 
 ## Wrong guesses
 
 - **A stall timeout of 400 ms suffices once nodes send tickets.** It did in the simulation. On real processes, tickets of saturated nodes came later than that, and each false stall fetched four times a read's bytes.
+- **Only a node that has sent tickets needs the longer timeout.** Links lose packets before their windows fill, and a moving average of the latency followed too slowly. Any recent slow read now selects it.
 - **The failed writes came from the links.** The nodes shared one scheduler autogroup against 60 of the mounts. The two changes of the fifth row were not measured apart.
 - **A timeout shows the peer's silence.** A client that had been paused for 1 s failed 8 of 64 reads, because its timers ran before its input. A late timer now counts for the requests.
 - **The read window may fall below a stripe.** By reasoning, not by a trial: sequential readers would then move in step from node to node, and use one link of ten.
@@ -62,4 +68,4 @@ A client keeps up to 8 MiB of cells after decoding.
 - One file still has ten links.
 - A node whose waiting clients all have round trips above 10 ms keeps its smallest window, which serves four of them at a time.
 - A disk's queue gives no tickets. Reads behind a disk queue of over 2 s are decoded without a budget.
-- A node that falls silent while it is busy delays a read by up to 3 s.
+- During congestion, a node that falls silent delays a client's first read by up to 3 s.

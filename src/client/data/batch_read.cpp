@@ -8,9 +8,13 @@
 namespace quorumfs {
 namespace {
 
-// A request stalls after four typical latencies without evidence of progress, within these bounds.
+// A request stalls after this time without evidence of progress. The longer one applies during
+// congestion, when connections lose packets and wait for TCP's timeouts.
 constexpr Duration kMinStallTimeout = 400ms;
 constexpr Duration kMaxStallTimeout = 2s;
+// A read whose median response takes longer shows congestion, for the period.
+constexpr Duration kCongestedLatency = kMinStallTimeout / 4;
+constexpr Duration kCongestionPeriod = 3s;
 // A timer that is later than this shows that the process has not been running.
 constexpr Duration kMinPauseDuration = 100ms;
 // Parity that arrives within this time has met no congestion, in the nodes or on the link.
@@ -72,6 +76,8 @@ Task<Result<void>> BatchRead::run(ReadDeadline deadline, Duration timeout, Shard
       now_ = context_.runtime.get_time();
       continue;
     }
+    if (is_deferred_ || get_peer_latency() > kCongestedLatency)
+      context_.congestion_end_time = now_ + kCongestionPeriod;
     if (decoder_.is_complete()) {
       record_success(now_ - start_time);
       co_return {};
@@ -83,15 +89,22 @@ Task<Result<void>> BatchRead::run(ReadDeadline deadline, Duration timeout, Shard
     if (replaced_shards.any()) {
       add_decode_ranges(get_direct_ranges(replaced_shards));
       // After a mismatch any source may be the wrong one.
-      const bool asks_all = has_checksum_mismatch_ ||
+      // After a stall of parity, further ones would each take another timeout.
+      const bool asks_all = has_checksum_mismatch_ || (stalled_shards_ >> kDataShardCount).any() ||
                             (is_hedged_ && decode_ranges_.get_total_length() <= kMaxFullHedgeBytes);
       request_sources(asks_all ? kShardCount : kDataShardCount);
       if (arrived_sources_ != tried_sources_ && arrived_sources_.count() >= kDataShardCount)
         continue;
     }
     deadline.extend_from(progress_time_);
+    // During congestion, the deadline could pass before a silent shard is replaced.
+    const bool is_waiting_for_stalls =
+        start_time < context_.congestion_end_time && has_enough_live_shards();
+    if (is_waiting_for_stalls) context_.window.record_slow_progress(now_);
     const Deadline end_time =
-        std::min(deadline.get_time(), std::max(start_time, progress_time_) + timeout);
+        is_waiting_for_stalls
+            ? kNoDeadline
+            : std::min(deadline.get_time(), std::max(start_time, progress_time_) + timeout);
     const ShardSet pending_shards = get_pending_shards();
     const bool has_failed = pending_shards.none() || now_ >= end_time || is_failure_certain();
     has_ended_early_ = !has_failed && (pending_shards & ~get_stalled_shards()).none() &&
@@ -260,13 +273,10 @@ void BatchRead::record_checksum_mismatch() {
 // Prompt responses extend no deadline, because a read with too few nodes gets those too.
 void BatchRead::record_progress(const FragmentFetch& fetch) {
   is_deferred_ |= fetch.is_deferred;
-  if (!has_enough_live_shards()) return;
-  // A deferred read goes on until its shards stall.
-  if (is_deferred_) {
-    progress_time_ = context_.runtime.get_time();
-  } else if (fetch.progress_time >= fetch.start_time + kMinStallTimeout) {
-    progress_time_ = std::max(progress_time_, fetch.progress_time);
-  }
+  const bool has_waited =
+      fetch.is_deferred || fetch.progress_time >= fetch.start_time + kMinStallTimeout;
+  if (!has_waited || !has_enough_live_shards()) return;
+  progress_time_ = std::max(progress_time_, fetch.progress_time);
   context_.window.record_slow_progress(progress_time_);
 }
 
@@ -279,14 +289,13 @@ void BatchRead::excuse_pause(Duration duration) {
 }
 
 TimePoint BatchRead::detect_stalled_shards() {
-  const Duration timeout =
-      std::clamp<Duration>(4 * statistics_.typical_latency, kMinStallTimeout, kMaxStallTimeout);
   const Duration peer_latency = response_latencies_.empty() ? 0s : response_latencies_.back();
   const auto get_stall_time = [&](const FragmentFetch& fetch) {
-    // The connections of a busy node lose packets, and then wait for TCP's timeouts.
-    const bool is_busy = fetch.is_deferred || context_.fetcher.is_node_busy(fetch.node);
+    const bool is_congested =
+        fetch.is_deferred ||
+        (fetch.start_time < context_.congestion_end_time && !fetch.node.has_stalled_read);
     return std::max(fetch.progress_time, fetch.start_time + peer_latency) +
-           (is_busy ? kMaxStallTimeout : timeout) +
+           (is_congested ? kMaxStallTimeout : kMinStallTimeout) +
            (fetch.is_deferred ? kMaxReadQueueDuration : 0s);
   };
   TimePoint next_check_time = now_ + kMinStallTimeout;
@@ -297,6 +306,7 @@ TimePoint BatchRead::detect_stalled_shards() {
         context_.fetcher.update_progress_time(*fetch);
       const TimePoint stall_time = get_stall_time(*fetch);
       is_stalled |= now_ >= stall_time;
+      fetch->node.has_stalled_read |= now_ >= stall_time;
       if (fetch->is_deferred) earlier_stalled_shards_.reset(i);
       if (now_ < stall_time) next_check_time = std::min(next_check_time, stall_time);
     }

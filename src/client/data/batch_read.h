@@ -33,6 +33,8 @@ struct ReadContext {
   FragmentFetcher fetcher;
   ReadWindow window;
   ParityBudget parity_budget;
+  // Requests that start before it have the longer stall timeout.
+  TimePoint congestion_end_time;
   std::array<LaneStatistics, kLaneCount> lane_statistics;
   prometheus::Counter& hedge_counter;
   prometheus::Counter& decode_counter;

@@ -11,7 +11,9 @@ namespace {
 // A read gives a request up much earlier, unless it has evidence of progress.
 constexpr Duration kRequestTimeout = 1min;
 constexpr Duration kBusyPeriod = 3s;
-constexpr uint64_t kMinRetainedFetchBytes = 32 << 10;
+constexpr uint64_t kMinRetainedFetchBytes = 8 << 10;
+// Each new fetch is compared with all of them.
+constexpr size_t kMaxRetainedFetchCount = 64;
 // Two stripes.
 constexpr uint64_t kMaxRetainedBytes = 8 << 20;
 
@@ -46,7 +48,8 @@ void FragmentFetcher::retain_fetch(std::shared_ptr<FragmentFetch> fetch) {
   const uint64_t length = fetch->ranges.get_total_length();
   if (length < kMinRetainedFetchBytes) return;
   retained_fetches_.push_back(std::move(fetch));
-  for (retained_bytes_ += length; retained_bytes_ > kMaxRetainedBytes;
+  for (retained_bytes_ += length;
+       retained_bytes_ > kMaxRetainedBytes || retained_fetches_.size() > kMaxRetainedFetchCount;
        retained_fetches_.pop_front())
     retained_bytes_ -= retained_fetches_.front()->ranges.get_total_length();
 }
@@ -125,6 +128,7 @@ Task<Result<Buffer>> FragmentFetcher::request_ranges(const std::shared_ptr<Fragm
     }
     if (!response) co_return Failure(std::move(response.error()));
     health_.record_response(node, fetch->lane);
+    node.has_stalled_read = false;
     fetch->progress_time = now;
     if (!response->message.has_ticket()) {
       record_data_response(*fetch, *response);

@@ -36,6 +36,8 @@ struct NodeHealth {
   std::array<TimePoint, kLaneCount> answered_read_times{};
   // Until then it counts as busy, because it has deferred a read.
   TimePoint read_busy_end_time;
+  // It has answered no read since one stalled.
+  bool has_stalled_read = false;
   Duration last_shard_latency{0};
   // When the latest probe that passed through one of the node's journals was sent.
   TimePoint successful_probe_start_time;

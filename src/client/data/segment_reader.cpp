@@ -77,10 +77,19 @@ Task<Result<void>> SegmentReader::read_slices(std::vector<StripeSlice> slices, c
   }
   if (reads.size() == 1) co_return co_await reads.front();
   Result<void> outcome;
-  for (Result<void>& result : co_await run_all(std::move(reads))) {
+  size_t pending_count = reads.size();
+  Event has_ended;
+  const auto run_read = [&](Task<Result<void>> read) -> Task<void> {
+    Result<void> result = co_await read;
+    // The other batches would each wait for their own timeout.
+    const bool has_timed_out = !result && context_.runtime.get_time() >= deadline.get_time();
     // After kSegmentReclaimed the caller starts again, and may not need the other ranges.
     if (!result && !has_error(outcome, ErrorCode::kSegmentReclaimed)) outcome = std::move(result);
-  }
+    if (--pending_count == 0 || has_timed_out) has_ended.set();
+  };
+  TaskScope scope(context_.runtime);
+  for (Task<Result<void>>& read : reads) scope.spawn(run_read(std::move(read)));
+  if (pending_count > 0) co_await has_ended.wait();
   co_return outcome;
 }
 
