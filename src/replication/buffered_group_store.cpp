@@ -122,6 +122,25 @@ void BufferedGroupStore::insert(std::string_view key, std::string value) {
 
 void BufferedGroupStore::erase(std::string_view key) { set_value(key, std::nullopt); }
 
+void BufferedGroupStore::replace(std::string_view old_key, std::string_view new_key,
+                                 std::string_view value) {
+  QFS_CHECK(old_key < new_key);
+  const auto slot = changes_.find(make_search_key(old_key));
+  const SearchKey search_key = make_search_key(new_key);
+  if (slot == changes_.end() || !slot->change->is_insertion ||
+      (std::next(slot) != changes_.end() && !SlotOrder()(search_key, *std::next(slot)))) {
+    return GroupStore::replace(old_key, new_key, value);
+  }
+  // Reusing the slot saves a search, the rebalancing of the tree and three allocations.
+  Change& change = *slot->change;
+  buffered_bytes_.store(get_buffered_bytes() + search_key.key.size() + value.size() -
+                            change.key.size() - change.value->size(),
+                        std::memory_order_relaxed);
+  slot->head = search_key.head;
+  change.key = search_key.key;
+  *change.value = value;
+}
+
 void BufferedGroupStore::set_value(std::string_view key, std::optional<std::string> value,
                                    bool is_absent) {
   const SearchKey search_key = make_search_key(key);

@@ -31,6 +31,7 @@ class BufferedGroupStore final : public GroupStore {
   void put(std::string_view key, std::string value) override;
   void insert(std::string_view key, std::string value) override;
   void erase(std::string_view key) override;
+  void replace(std::string_view old_key, std::string_view new_key, std::string_view value) override;
 
   // Returns the approximate memory of the changes since begin_flush(). Thread-safe.
   uint64_t get_buffered_bytes() const { return buffered_bytes_.load(std::memory_order_relaxed); }
@@ -67,7 +68,8 @@ class BufferedGroupStore final : public GroupStore {
     std::string_view get_key() const { return key; }
   };
   struct Slot {
-    KeyHead head;
+    // replace() changes a key where that keeps the order.
+    mutable KeyHead head;
     std::unique_ptr<Change> change;
 
     std::string_view get_key() const { return change->key; }

@@ -4,6 +4,12 @@
 
 namespace quorumfs {
 
+void GroupStore::replace(std::string_view old_key, std::string_view new_key,
+                         std::string_view value) {
+  erase(old_key);
+  insert(new_key, std::string(value));
+}
+
 std::optional<std::string> GroupStore::get(std::string_view key) const {
   return std::optional<std::string>(get_view(key));
 }

@@ -45,6 +45,8 @@ class GroupStore {
   virtual void insert(std::string_view key, std::string value) { put(key, std::move(value)); }
   // Does nothing if `key` is absent.
   virtual void erase(std::string_view key) = 0;
+  // Erases `old_key` and inserts the greater `new_key`. `value` must not be a view of this store.
+  virtual void replace(std::string_view old_key, std::string_view new_key, std::string_view value);
 
   std::optional<std::string> get(std::string_view key) const;
   // Parses the value of `key` into `record`. Returns false if `key` is absent.

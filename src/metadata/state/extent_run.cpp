@@ -179,10 +179,8 @@ size_t count_encoded_extents(std::string_view value) {
   return has_run_header(value) ? static_cast<uint8_t>(value[1]) : 1;
 }
 
-std::optional<ExtendedRun> extend_encoded_run(std::string_view value, const FileExtent& extent,
-                                              SnapshotId birth_id) {
-  // The growth of the header, and two entries.
-  constexpr size_t kUsualGrowthBytes = 16;
+std::optional<uint32_t> extend_encoded_run(std::string_view value, const FileExtent& extent,
+                                           SnapshotId birth_id, std::string& new_value) {
   std::string buffer;
   auto [header, entries] = split_value(value, buffer);
   if (header.extent_count >= ExtentRun::kMaxExtentCount ||
@@ -195,12 +193,11 @@ std::optional<ExtendedRun> extend_encoded_run(std::string_view value, const File
   header.total_length += extent.length;
   const uint32_t previous_fragment_offset =
       std::exchange(header.last_fragment_offset, extent.fragment_offset);
-  ExtendedRun run{.first_fragment_offset = header.first_fragment_offset};
-  run.value.reserve(value.size() + kUsualGrowthBytes);
-  append_header(run.value, header);
-  run.value.append(entries);
-  append_entry(run.value, extent, previous_fragment_offset);
-  return run;
+  new_value.clear();
+  append_header(new_value, header);
+  new_value.append(entries);
+  append_entry(new_value, extent, previous_fragment_offset);
+  return header.first_fragment_offset;
 }
 
 }  // namespace quorumfs

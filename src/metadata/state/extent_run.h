@@ -44,14 +44,10 @@ void decode_reference_value(std::string_view value, uint64_t end, SegmentId segm
 // Accepts any bytes.
 size_t count_encoded_extents(std::string_view value);
 
-struct ExtendedRun {
-  // For both of the run's rows.
-  std::string value;
-  uint32_t first_fragment_offset = 0;
-};
 // Adds `extent` to the run that ends at its file offset and has the extent value `value`, without
-// decoding the run's extents. Returns nullopt if the run cannot take it.
-std::optional<ExtendedRun> extend_encoded_run(std::string_view value, const FileExtent& extent,
-                                              SnapshotId birth_id);
+// decoding the run's extents. Sets `new_value` to the value of both new rows, and returns the run's
+// first fragment offset. Returns nullopt if the run cannot take the extent.
+std::optional<uint32_t> extend_encoded_run(std::string_view value, const FileExtent& extent,
+                                           SnapshotId birth_id, std::string& new_value);
 
 }  // namespace quorumfs

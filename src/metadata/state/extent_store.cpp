@@ -56,21 +56,20 @@ void ExtentStore::insert_extent(ExtentLayer layer, const FileExtent& extent) {
   put_run(layer, {{extent}, snapshots_.get_stamp(layer.volume_id, layer.cut_id)});
 }
 
-// The run moves to the keys of its new end. GroupStore::insert() lets the write buffer drop the
-// rows that the next append replaces.
+// The run moves to the keys of its new end. The write buffer drops the rows that the next append
+// replaces, because they were inserted.
 void ExtentStore::append_extent(ExtentLayer layer, const FileExtent& extent) {
   const SnapshotId birth_id = snapshots_.get_stamp(layer.volume_id, layer.cut_id);
-  std::optional<ExtendedRun> extended;
-  if (extent.file_offset > 0) {
-    if (const auto value = store_.get_view(make_extent_key(layer, extent.file_offset)))
-      extended = extend_encoded_run(*value, extent, birth_id);
-  }
+  const auto old_key = make_extent_key(layer, extent.file_offset);
+  std::optional<uint32_t> first_fragment_offset;
+  if (const auto value = extent.file_offset > 0 ? store_.get_view(old_key) : std::nullopt)
+    first_fragment_offset = extend_encoded_run(*value, extent, birth_id, value_buffer_);
   const uint64_t end = extent.get_end();
-  if (extended) {
-    const ReferencePosition position(extent.segment_id, extended->first_fragment_offset);
-    erase_rows(layer, position, extent.file_offset);
-    store_.insert(make_reference_key(layer, position, end), extended->value);
-    store_.insert(make_extent_key(layer, end), std::move(extended->value));
+  if (first_fragment_offset) {
+    const ReferencePosition position(extent.segment_id, *first_fragment_offset);
+    store_.replace(old_key, make_extent_key(layer, end), value_buffer_);
+    store_.replace(make_reference_key(layer, position, extent.file_offset),
+                   make_reference_key(layer, position, end), value_buffer_);
   } else {
     const ExtentRun run{{extent}, birth_id};
     store_.insert(make_reference_key(layer, get_position(extent), end),
@@ -88,11 +87,6 @@ void ExtentStore::put_run(ExtentLayer layer, const ExtentRun& run) {
   add_to_statistics(std::ssize(run.extents), static_cast<int64_t>(range.get_length()));
 }
 
-void ExtentStore::erase_rows(ExtentLayer layer, ReferencePosition position, uint64_t end) {
-  store_.erase(make_extent_key(layer, end));
-  store_.erase(make_reference_key(layer, position, end));
-}
-
 void ExtentStore::add_to_statistics(int64_t extent_count, int64_t byte_count) {
   statistics_.set_extent_count(statistics_.extent_count() + extent_count);
   statistics_.set_extent_bytes(statistics_.extent_bytes() + byte_count);
@@ -104,7 +98,8 @@ void ExtentStore::remove_run_part(ExtentLayer layer, const ExtentRun& run, Range
                              snapshots_.has_snapshots(layer.volume_id) ? run.birth_id : 0,
                              snapshots_.get_stamp(layer.volume_id, layer.cut_id)};
   const FileExtent& first_extent = run.extents.front();
-  erase_rows(layer, get_position(first_extent), run.get_range().end);
+  store_.erase(make_extent_key(layer, run.get_range().end));
+  store_.erase(make_reference_key(layer, get_position(first_extent), run.get_range().end));
   add_to_statistics(-std::ssize(run.extents), -static_cast<int64_t>(run.get_range().get_length()));
   if (!lifetime.is_empty() && range.get_length() > 0) {
     for (const FileExtent& extent : run.find_extents(range))

@@ -110,13 +110,13 @@ class ExtentStore {
 
  private:
   void put_run(ExtentLayer layer, const ExtentRun& run);
-  void erase_rows(ExtentLayer layer, ReferencePosition position, uint64_t end);
   void add_to_statistics(int64_t extent_count, int64_t byte_count);
 
   GroupStore& store_;
   proto::PartitionStatistics& statistics_;
   SnapshotTable& snapshots_;
   uint64_t log_index_ = 0;
+  std::string value_buffer_;
 };
 
 }  // namespace quorumfs

@@ -49,6 +49,10 @@ TEST(BufferedGroupStoreTest, MatchesMemoryStoreBeforeDuringAndAfterFlushes) {
         store.put(key, std::to_string(step));
       }
       expected.put(key, std::to_string(step));
+    } else if (const std::string new_key = draw_key();
+               choice < 16 && key < new_key && !expected.get(new_key)) {
+      store.replace(key, new_key, std::to_string(step));
+      expected.replace(key, new_key, std::to_string(step));
     } else if (choice < 20) {
       store.erase(key);
       expected.erase(key);
@@ -74,7 +78,9 @@ TEST(BufferedGroupStoreTest, InsertedAndErasedKeyIsNotFlushed) {
   BufferedGroupStore store(storage, 7);
   store.insert("key", "first");
   store.put("key", "second");
-  store.erase("key");
+  store.replace("key", "longer key", "third");
+  EXPECT_EQ(store.get("longer key"), "third");
+  store.erase("longer key");
   EXPECT_EQ(store.get_buffered_bytes(), 0);
   EXPECT_TRUE(store.begin_flush()().empty());
 }

@@ -76,9 +76,11 @@ TEST(ExtentRunFormatTest, StoredValueIsStable) {
       "0b400f09");
   EXPECT_EQ(encode_extent_value(run), value);
   EXPECT_EQ(encode_reference_value(run), value);
-  EXPECT_EQ(
-      extend_encoded_run(encode_extent_value({{run.extents[0]}, 6}), run.extents[1], 6)->value,
-      value);
+  std::string extended_value;
+  EXPECT_EQ(extend_encoded_run(encode_extent_value({{run.extents[0]}, 6}), run.extents[1], 6,
+                               extended_value),
+            70);
+  EXPECT_EQ(extended_value, value);
   ExtentRun decoded;
   decode_extent_value(value, 1605, decoded);
   EXPECT_EQ(decoded.extents, run.extents);
