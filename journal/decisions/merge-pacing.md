@@ -36,6 +36,14 @@ In the simulation, one partition takes 800 appends/s for 25 s:
 | Only the rate for the backlog | Below 2,400 | 7,597 | 20 s |
 | Both rates | Below 2,400 | Above 17,600 | Below 6 s |
 
+On one busy host, a real cluster did not show the gain. It had one partition, 1,200 writes/s to 10 logs for 80 s, and three CPUs. The p99 of two runs, in ms:
+
+| 0.7.0 | Pacing | Pacing and [extent runs](extent-runs.md) |
+|---|---|---|
+| 14.0, 15.2 | 16.0, 14.0 | 9.7, 11.9 |
+
+With four logs, the seconds in which 0.7.0 merged did not stand out from the noise either. A node there has one replica instead of eight, so only a run at full size can confirm the prototype's result.
+
 ## Cost at full size
 
 Each of the 256 leaders keeps three counters and one timer, and reads nothing from its store for them.
