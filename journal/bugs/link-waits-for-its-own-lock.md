@@ -6,6 +6,7 @@
 It then succeeded. The root was locked meanwhile.
 
 A reader made no difference. With only a reader, the slowest of 2,789 calls took 0.26 s on a loaded machine. So the lead either had a writer too, or has a second cause that did not show.
+With 0.8.0, the slowest of 1,750 calls beside a reader that opened, read and mapped the file took 0.5 s, on 3 overloaded cores.
 
 **Cause.** With `fs.protected_hardlinks`, the kernel checks the source's permissions after it has locked the target's directory. That GETATTR waits for a refresh if the size, mode or owner has changed.
 A mount's first refresh looks up its hidden directory in the root, which needs the caller's lock, so it ran into its timeout. The same holds after the kernel has evicted that directory.

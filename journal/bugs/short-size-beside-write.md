@@ -27,3 +27,4 @@ That stall remains: a refresh waits for the page's lock, and `raise_size` waits 
 **Cost.** One refresh, which is local, at the first remote change after a local extension, and one `statx` per blocked notification. Files without a watch, and mounts without a writer of the file, do nothing more. So the cost does not grow with the number of mounts or files.
 
 Both tests in `test_sizes_beside_local_writes.py` now accept no short size.
+On 3 cores with four other clusters, the test of buffered appends failed 2 of 3 runs without these fixes, after appends of 83 and 262 ms. The other test failed its one run.

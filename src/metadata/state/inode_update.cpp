@@ -194,7 +194,8 @@ bool InodeUpdate::copy_generation(int64_t time_ns) {
                                   return extents.size() < kMaxCopiedExtentCount;
                                 });
   for (const FileExtent& extent : extents) {
-    tables_.extent_map.add_extent(*copy, extent);
+    // Joining a run could move a reference to a lower key, which a scan in pages would miss.
+    tables_.extent_map.add_extent(*copy, extent, /*may_extend_run=*/false);
     copied.set_size(extent.get_end());
   }
   const bool is_complete = extents.size() < kMaxCopiedExtentCount;
