@@ -73,6 +73,10 @@ std::optional<uint64_t> read_finished_write_count(pid_t thread_id) {
   return text.empty() ? std::nullopt : std::optional(parse_field(text, "syscw:"));
 }
 
+bool is_unfinished(const BlockedWrite& write) {
+  return read_finished_write_count(write.call.thread_id) == write.finished_write_count;
+}
+
 // Returns the mount id and the inode number of the descriptor in the first argument, or zeros.
 std::pair<uint64_t, uint64_t> read_file_identity(const SystemCall& call) {
   const std::string text = read_thread_file(
@@ -275,13 +279,17 @@ Task<bool> CallerInspector::has_blocked_mmap(pid_t thread_id) {
   });
 }
 
-Task<std::vector<BlockedWrite>> CallerInspector::list_blocked_writes(std::set<pid_t> session_ids) {
-  const auto list_blocked_threads = [session_ids] {
+Task<std::vector<BlockedWrite>> CallerInspector::list_blocked_writes(
+    std::set<pid_t> session_ids, std::set<InodeId> inode_ids, std::set<pid_t> skipped_thread_ids) {
+  const auto list_blocked_threads = [session_ids, skipped_thread_ids] {
     std::vector<pid_t> thread_ids;
     for (const pid_t process_id : list_ids("/proc")) {
       if (!session_ids.contains(getsid(process_id))) continue;
       std::ranges::copy_if(list_ids(fmt::format("/proc/{}/task", process_id)),
-                           std::back_inserter(thread_ids), is_waiting_for_kernel_lock);
+                           std::back_inserter(thread_ids), [&](pid_t thread_id) {
+                             return !skipped_thread_ids.contains(thread_id) &&
+                                    is_waiting_for_kernel_lock(thread_id);
+                           });
     }
     return thread_ids;
   };
@@ -298,9 +306,25 @@ Task<std::vector<BlockedWrite>> CallerInspector::list_blocked_writes(std::set<pi
   if (!write_counts) co_return writes;
   for (const auto& [thread_id, write_count] : *write_counts) {
     const SystemCall call = co_await read_system_call(thread_id);
-    if (call.is_synchronous_write()) writes.push_back({call, write_count});
+    if (!call.is_synchronous_write()) continue;
+    const auto read_inode_id = [call] {
+      return read_descriptor_state(call.thread_id, call.arguments[0]).inode_id;
+    };
+    const InodeId inode_id = (co_await run_file_reader(read_inode_id)).value_or(0);
+    if (inode_id == 0 || inode_ids.contains(inode_id))
+      writes.push_back({call, write_count, inode_id});
   }
   co_return writes;
+}
+
+Task<std::vector<BlockedWrite>> CallerInspector::select_finished_writes(
+    std::vector<BlockedWrite> writes) {
+  const auto select_writes = [writes] {
+    std::vector<BlockedWrite> finished_writes;
+    std::ranges::remove_copy_if(writes, std::back_inserter(finished_writes), is_unfinished);
+    return finished_writes;
+  };
+  co_return (co_await run_file_reader(select_writes)).value_or(std::vector<BlockedWrite>());
 }
 
 Task<bool> CallerInspector::has_unfinished_write(SystemCall call,
@@ -308,8 +332,7 @@ Task<bool> CallerInspector::has_unfinished_write(SystemCall call,
   const auto find_write = [call, writes] {
     const auto identity = read_file_identity(call);
     return identity.second != 0 && std::ranges::any_of(writes, [&](const BlockedWrite& write) {
-             return read_file_identity(write.call) == identity &&
-                    read_finished_write_count(write.call.thread_id) == write.finished_write_count;
+             return read_file_identity(write.call) == identity && is_unfinished(write);
            });
   };
   co_return (co_await run_file_reader(find_write)).value_or(false);

@@ -54,6 +54,8 @@ struct BlockedWrite {
   SystemCall call;
   // The thread's finished writes, which tell this call from later ones with equal arguments.
   uint64_t finished_write_count = 0;
+  // 0 if it is unknown.
+  InodeId inode_id = 0;
 };
 
 struct ReadingCall {
@@ -93,7 +95,11 @@ class CallerInspector {
   // to any file since the last call for it. Returns 0 if the kernel does not count that.
   Task<uint64_t> read_max_write_length(pid_t thread_id);
   // Searches the processes of `session_ids`. Finds none if the kernel has no I/O accounting.
-  Task<std::vector<BlockedWrite>> list_blocked_writes(std::set<pid_t> session_ids);
+  // It omits those whose descriptor is known to have none of `inode_ids`.
+  Task<std::vector<BlockedWrite>> list_blocked_writes(std::set<pid_t> session_ids,
+                                                      std::set<InodeId> inode_ids,
+                                                      std::set<pid_t> skipped_thread_ids = {});
+  Task<std::vector<BlockedWrite>> select_finished_writes(std::vector<BlockedWrite> writes);
   // Returns whether one of `writes` is still in progress, on the mount and inode that `call`
   // writes.
   Task<bool> has_unfinished_write(SystemCall call, std::vector<BlockedWrite> writes);

@@ -110,7 +110,8 @@ Task<void> wait_for_blocked_write(MountContext& context, std::shared_ptr<MountNo
     }
     if (!session_ids.empty()) {
       const std::vector<BlockedWrite> writes =
-          co_await context.caller_inspector.list_blocked_writes(std::move(session_ids));
+          co_await context.caller_inspector.list_blocked_writes(std::move(session_ids),
+                                                                {node->handle.inode_id});
       const auto find_write = [writes, is_blocked] {
         return std::ranges::any_of(writes, is_blocked);
       };

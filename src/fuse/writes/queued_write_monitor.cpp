@@ -41,7 +41,8 @@ Task<Result<void>> QueuedWriteMonitor::admit_write(InodeId inode_id, SystemCall 
       runtime_.get_time() + expected_duration + timeout / kMarginDivisor - timeout;
   std::vector<BlockedWrite> late_writes;
   for (const auto& [thread_id, waiter] : waiters_) {
-    if (waiter.start_time < min_start_time) late_writes.push_back(waiter.write);
+    const bool may_be_same_file = waiter.write.inode_id == inode_id || waiter.write.inode_id == 0;
+    if (may_be_same_file && waiter.start_time < min_start_time) late_writes.push_back(waiter.write);
   }
   if (late_writes.empty()) co_return Result<void>{};
   // A series of refusals must not end the searches.
@@ -74,36 +75,51 @@ std::set<pid_t> QueuedWriteMonitor::collect_session_ids() {
   return session_ids;
 }
 
+// A waiter that the kernel has woken does not sleep, but may still wait for a core. So it stays
+// known until its call ends.
+Task<void> QueuedWriteMonitor::forget_finished_waiters() {
+  std::vector<BlockedWrite> writes;
+  for (const auto& [thread_id, waiter] : waiters_) writes.push_back(waiter.write);
+  if (writes.empty()) co_return;
+  for (const BlockedWrite& write :
+       co_await context_.caller_inspector.select_finished_writes(std::move(writes))) {
+    waiters_.erase(write.call.thread_id);
+  }
+}
+
+// It skips the known waiters, because a long queue would otherwise take the time that drains it.
+Task<void> QueuedWriteMonitor::find_new_waiters(std::set<pid_t> session_ids, TimePoint search_time,
+                                                TimePoint min_start_time) {
+  // A session's writes to other file systems must not sustain the searches.
+  std::set<InodeId> inode_ids;
+  for (const auto& [inode_id, file] : files_) inode_ids.insert(inode_id);
+  std::set<pid_t> known_thread_ids;
+  for (const auto& [thread_id, waiter] : waiters_) known_thread_ids.insert(thread_id);
+  for (const BlockedWrite& write : co_await context_.caller_inspector.list_blocked_writes(
+           std::move(session_ids), std::move(inode_ids), std::move(known_thread_ids))) {
+    const pid_t thread_id = write.call.thread_id;
+    waiters_[thread_id] = {
+        write, thread_id == previous_holder_id_ ? search_time - kSearchInterval : min_start_time};
+  }
+}
+
 Task<void> QueuedWriteMonitor::run_searches() {
+  TimePoint search_time = runtime_.get_time();
   while (!files_.empty()) {
     co_await runtime_.sleep_for(kSearchInterval);
     const TimePoint now = runtime_.get_time();
-    const TimePoint min_start_time =
-        std::min(now - kSearchInterval, std::exchange(min_unseen_start_time_, kNoDeadline));
-    std::vector<BlockedWrite> writes;
-    if (std::set<pid_t> session_ids = collect_session_ids(); !session_ids.empty())
-      writes = co_await context_.caller_inspector.list_blocked_writes(std::move(session_ids));
-    // A waiter that the kernel has woken does not sleep, but may still wait for a core.
-    for (const auto& [thread_id, waiter] : decltype(waiters_)(waiters_)) {
-      std::vector<BlockedWrite> known_write{waiter.write};
-      if (std::ranges::count(writes, waiter.write) == 0 &&
-          co_await context_.caller_inspector.has_unfinished_write(waiter.write.call,
-                                                                  std::move(known_write))) {
-        writes.push_back(waiter.write);
-      }
-    }
-    const auto old_waiters = std::exchange(waiters_, {});
-    for (const BlockedWrite& write : writes) {
-      const auto old = old_waiters.find(write.call.thread_id);
-      const bool is_known = old != old_waiters.end() && old->second.write == write;
-      const TimePoint start_time =
-          write.call.thread_id == previous_holder_id_ ? now - kSearchInterval : min_start_time;
-      waiters_[write.call.thread_id] = is_known ? old->second : Waiter{write, start_time};
+    // A slow search can have missed the calls that began during it.
+    const TimePoint min_start_time = std::min(std::exchange(search_time, now),
+                                              std::exchange(min_unseen_start_time_, kNoDeadline));
+    if (std::set<pid_t> session_ids = collect_session_ids(); !session_ids.empty()) {
+      co_await forget_finished_waiters();
+      co_await find_new_waiters(std::move(session_ids), now, min_start_time);
     }
     absl::erase_if(files_, [&](const auto& entry) {
       return entry.second.tracker.is_idle_since(now - kFileStateLifetime);
     });
   }
+  waiters_.clear();
 }
 
 }  // namespace quorumfs

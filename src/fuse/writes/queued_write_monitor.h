@@ -51,6 +51,9 @@ class QueuedWriteMonitor {
   };
 
   Task<void> run_searches();
+  Task<void> forget_finished_waiters();
+  Task<void> find_new_waiters(std::set<pid_t> session_ids, TimePoint search_time,
+                              TimePoint min_start_time);
   // Returns the process sessions of the writers and openers of the files that may have waiters.
   std::set<pid_t> collect_session_ids();
 
