@@ -52,7 +52,8 @@ def make_load(step, start_time):
         result.records[name] = HostRecord([
             {"time": start_time + second, "process_cpu_seconds_total": second / 2,
              "backfill_oldest_age_seconds": 5, "raft_leaders": name == "metadata0",
-             "controller_epoch": 2, "compaction_written_bytes_total": second, TAKEOVER_KEY: 0,
+             "controller_epoch": 2, TAKEOVER_KEY: 0,
+             "compaction_written_bytes_total": 2e7 * second * name.startswith("storage"),
              "storage_read_bytes_total": 1000 * second}
             for second in seconds], {"was_paused": True})
     for name in result.generator_names:
@@ -243,7 +244,7 @@ def test_busy_metadata_node_misses_the_spread(run):
     (lambda run: run.night.reports.pop("slow"),
      [FAILURES, SLOW_FLOOR, SLOW_LATENCY, HEALTHY_BACKFILL]),
     (lambda run: run.results.remove(run.floor), [SLOW_FLOOR, MERGING_FLOOR, LOOKUPS_FLOOR]),
-    (lambda run: [sample.update(compaction_written_bytes_total=0)
+    (lambda run: [sample.update(compaction_written_bytes_total=1e6 * sample["time"])
                   for record in run.reads.records.values() for sample in record.samples],
      [MERGING_FLOOR, LOOKUPS_FLOOR]),
     (lambda run: [sample.update(controller_epoch=1)

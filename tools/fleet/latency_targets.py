@@ -11,6 +11,8 @@ from fleet.quantities import (compute_completion_seconds, compute_round_ms,
 from fleet.results import WRITE_OPERATIONS, StepResult
 
 Run = list[StepResult]
+# 70% of the night's writes append 600 bytes on average.
+LOG_BYTES_PER_WRITE = 420
 
 
 def get_median_p99_ms(result: StepResult, phase_name: str) -> float:
@@ -39,8 +41,9 @@ def list_merging_omissions(reads: StepResult) -> list[str]:
     epochs = [sample["controller_epoch"] for record in reads.get_records("metadata").values()
               for sample in record.get_samples("controller_epoch")
               if sample["time"] <= reads.load_start_time + phase.begin_second]
-    rates = reads.compute_total_rates("metadata", phase)
-    return [*([] if rates["compaction_written_bytes_total"] else ["nothing was merged"]),
+    merged_rate = reads.compute_total_rates("storage", phase)["compaction_written_bytes_total"]
+    is_merging = merged_rate >= LOG_BYTES_PER_WRITE * phase.rate / 2
+    return [*([] if is_merging else ["less than half of the logs' rate was merged"]),
             *([] if max(epochs, default=0) > 1 else ["the first epoch had not ended"])]
 
 

@@ -168,10 +168,11 @@ class ChildProcess:
         """`group` is that of Sampler.add_process()."""
         self._name = name
         self._local_host = local_host
+        # A mount searches its caller's session, which on a render machine holds only that job.
         with local_host.get_log_path().open("a") as log:
             self._process = subprocess.Popen(
                 list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log,
-                bufsize=0, env=os.environ | {"SPDLOG_LEVEL": "warn"})
+                bufsize=0, start_new_session=True, env=os.environ | {"SPDLOG_LEVEL": "warn"})
         local_host.sampler.add_process(self._process.pid, group)
 
     def wait_until_ready(self, timeout: float) -> None:

@@ -79,5 +79,5 @@ def format_request_table(result: StepResult) -> list[str]:
                        for rates in (metadata, storage)),
                      format_largest(select_series(metadata, "loop_busy_seconds_total"), ".2f"),
                      format_largest(compute_stall_rates(metadata), ".1f"),
-                     f"{metadata['compaction_written_bytes_total'] / 1e6:.1f}"])
+                     f"{storage['compaction_written_bytes_total'] / 1e6:.1f}"])
     return format_table(rows)
