@@ -9,8 +9,10 @@ RUN_CTEST = ctest --test-dir build/$(1)/tests --parallel $(CORE_COUNT) --output-
 	--no-tests=error --output-junit ../$(2).xml
 REPEAT_COUNT := 20
 
-.PHONY: build build-tests build-asan build-tsan run check test test-asan test-tsan repeat-tests \
-	lint format package install-packages install-test-packages clean
+.PHONY: build build-tests build-asan build-tsan run check test test-overload test-python test-asan \
+	test-tsan repeat-tests lint format package install-packages install-test-packages clean
+# Each of these targets uses all cores.
+.NOTPARALLEL:
 
 build: install-packages
 	cmake --preset release --log-level=WARNING
@@ -26,8 +28,12 @@ build-tests: install-packages install-test-packages
 check: build-tests
 	$(call RUN_CTEST,release,ctest) --timeout 900
 
-test: check
+test: check test-overload test-python
+
+test-overload: build-tests
 	$(PYTHON) -m pytest $(OVERLOAD_TEST) --dist no
+
+test-python: build-tests
 	$(PYTHON) -m pytest tests --ignore $(OVERLOAD_TEST) --numprocesses auto \
 		--junitxml build/release/pytest.xml
 

@@ -19,6 +19,8 @@ The figures are from a 32-core machine with a load average of 100 to 200, so the
 
 A build whose objects are all cached takes 7 to 20 s.
 
+The first run on all 32 cores, beside other work, took 0:28 for a cached release build, 2:21 for CTest, 7:29 and 3:50 for the ASan and TSan builds, and 1:05 and 1:07 for their unit tests.
+
 **Extrapolated to 32 idle cores:** the stages at normal priority take 1.5 (CTest), 1 (overload), 9 (pytest) and 3 minutes (sanitized unit tests), so a warm run takes about 15.
 A cold run has about 520 processor minutes, so its limit is 16 minutes. Two cores need over four hours for it.
 
@@ -60,6 +62,8 @@ CTest's record of durations was lost with each clone, and cannot hold names with
 
 - Deleting each test's `tmp_path` to free memory made pytest reuse its name, and tests name volumes after it. The empty directory now stays.
 - An upgrade of a package made every precompiled header unusable, and Ninja did not rebuild it. It now depends on dpkg's database.
+- In the first run, one failed simulation ended `make test` before the Python tests. CI now passes `--keep-going`.
+- On a machine that other programs saturated, the simulations at idle priority got 13% of a processor each. The estimates above need an otherwise idle machine.
 - Repeating a test after a stall of the machine, which the design review suggested, was not built. No test is repeated.
 
 The product is unchanged, so this has no cost at full size.
