@@ -17,6 +17,7 @@ The options for a design, their measurements, and the choice.
 - [CI: concurrent stages, isolated workers and a cached linter](decisions/ci-time.md)
 - [One session per client and partition](decisions/client-sessions.md)
 - [Getting the cluster map to 4,000 processes](decisions/cluster-map-distribution.md)
+- [Keeping other work off the commit loop](decisions/commit-loop.md)
 - [Compaction: when to rewrite, and in what units](decisions/compaction-policy.md)
 - [Bursts of connections](decisions/connection-bursts.md)
 - [Connection setup: DNS, handshake floods and TCP timeouts](decisions/connection-setup.md)
