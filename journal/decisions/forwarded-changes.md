@@ -34,6 +34,7 @@ The row with one writer is the gain of forwarding alone, and the last one adds m
 One writer is limited by the interval of 10 us per watcher. Without it, one log could occupy all relays.
 
 With 67 real mounts and all processes on 3 saturated cores, 100 appends took 3.0 to 6.7 s through relays, and 2.9 to 3.4 s without. Forwarding only moves work off the leader, so it starts at 128 watchers instead of the first choice of 64.
+With 132 real watchers on those cores, no kernel had an old size after any of 600 appends. The relays sent 30,636 notifications, and the leader the rest, mostly during suspensions. 4% of the samples had an expired lease, nearly all while a simulation shared the cores.
 
 ## Cost with 3,000 mounts and 1,000 nodes
 

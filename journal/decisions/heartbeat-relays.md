@@ -78,4 +78,7 @@ The cells are the share of time with an expired lease, in percent, for an idle a
 
 With 70 mounts and 14 nodes on 3 saturated cores, 0.7.0 had an expired lease in 0 to 3 of 20,100 samples. Relays with forwarding had 16 to 1,613, and the last version, which does not forward for so few, 3 and 12.
 
+The last row has a price on a starved machine. At a load average above 200 on 32 cores, the idle mounts of the table above sent 34 and 82 requests per second instead of 16, and 444 while other tests shared their 3 cores.
+The limit is the 853 of 0.7.0 plus the heartbeats.
+
 **A partition with over 128 watching clients still has the third row.** If all nodes are that slow, its leases expire, and calls reach the mount instead. Single slow relays and leaders are replaced.
