@@ -65,7 +65,8 @@ A client keeps up to 8 MiB of cells after decoding.
 
 ## Limits
 
-- One file still has ten links.
+- One file still has ten links. [Caches](hot-data-caches.md) would spread it.
+- A storm on a file of 1 MiB in reads of 128 KiB exceeded 1.25 times the bytes for 2 of 60 seeds, with 1.26 and 1.27. Keeping the cells of smaller fetches did not help, and the cause is unknown.
 - A node whose waiting clients all have round trips above 10 ms keeps its smallest window, which serves four of them at a time.
 - A disk's queue gives no tickets. Reads behind a disk queue of over 2 s are decoded without a budget.
 - During congestion, a node that falls silent delays a client's first read by up to 3 s.
