@@ -31,6 +31,7 @@ A lock per fragment was rejected, because a deletion of 100,000 fragments would 
 
 - The first version bypassed the SSD whenever the stall detector fired. A checkpoint of 250 ms also fires it, and would have sent writes to the hard disks. It now also needs a write that has timed out.
 - Choosing the target once was not enough. Seeds 247 and 459 of the random test stored a fragment on two hard disks: a write that found the SSD full chose its own disk while the move was reading. The move now checks its choice at each write.
+- The pause after a step was three times its duration, without a limit. Seed 4 of the cluster simulation moved nothing for 18 s after a hang of 6 s. The pause is now at most 2 s.
 - Counting the SSD as capacity would let a node fill beyond its hard disks, after which nothing could move. Its bytes count against their space for every class of writer instead.
 - A node whose hard disks have all failed is down, although its SSD works. Reported as up and full, it would stop all writes of a 14-node cluster.
 

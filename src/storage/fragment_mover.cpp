@@ -15,6 +15,8 @@ constexpr Duration kMaxPollInterval = 250ms;
 constexpr Duration kRetryDelay = 10s;
 // The share of a data disk's time that moves take without fill pressure.
 constexpr double kMinTimeShare = 0.25;
+// A step that a hung disk has delayed must not stop the moves for three times as long again.
+constexpr Duration kMaxPause = 2s;
 
 Failure make_interruption_error(FragmentKey key) {
   return make_error(ErrorCode::kAborted, "fragment {} changed during its move",
@@ -180,7 +182,9 @@ Task<Result<void>> FragmentMover::copy_ranges(const Move& move, RangeSet ranges,
     const Duration step_duration = runtime_.get_time() - start_time;
     while (true) {
       const double time_share = std::min(kMinTimeShare + 2 * get_fill_pressure(), 1.0);
-      const TimePoint end_time = start_time + from_seconds(to_seconds(step_duration) / time_share);
+      const TimePoint end_time =
+          start_time +
+          std::min(from_seconds(to_seconds(step_duration) / time_share), step_duration + kMaxPause);
       if (runtime_.get_time() >= end_time) break;
       co_await runtime_.sleep_until(std::min(end_time, runtime_.get_time() + poll_interval_));
     }

@@ -275,6 +275,17 @@ TEST_F(FastDiskTest, CopiesThatDifferAreKeptAndReported) {
   EXPECT_THAT(damaged_segments, testing::Contains(kKey.segment_id));
 }
 
+TEST_F(FastDiskTest, MovesResumeSoonAfterAHangOfTheDataDisk) {
+  get_value(start_node());
+  get_value(write(kRange));
+  simulator.run_for(kRetention - 1s);
+  get_data_disk().set_hung(true);
+  simulator.run_for(20s);
+  get_data_disk().set_hung(false);
+  simulator.run_for(5s);
+  EXPECT_EQ(get_fast_bytes(), 0);
+}
+
 TEST_F(FastDiskTest, DeletionDuringAMoveLeavesNoCopy) {
   options.fast_retention = 1s;
   get_value(start_node());
