@@ -31,3 +31,11 @@ That is over 4%, so they report space for repair, and rebalancing frees nothing 
 `get_segment_byte_limit()` derives the fragment length from the mean capacity, which is four times theirs.
 A node could report that it has no space for repair until a refused length fits. That has not been tried.
 `FragmentLargerThanTheFreeSpaceOfItsTargetsIsRepaired` shows it with 2 of 6 seeds.
+
+## A source that is not quite full
+
+After the [pacing of probes](../decisions/commit-loop.md) had changed the order of the moves, seed 2 of that test stalled again. The pacing was not the cause.
+The blocked node was 98% full and reported its refusal. The only target was 95% full, and the fragment would have fitted, but made it fuller than the source, so the move was never made.
+
+Such a source now counts as full, unless the target lacks space for repair too. The test passes with 18 of 18 seeds, and with 17 before.
+At full size a fragment is about 0.001% of a node, so the rule changes almost nothing there.

@@ -57,8 +57,11 @@ bool has_usage_gap(const proto::NodeRecord& source, const proto::NodeRecord& tar
 bool is_move_beneficial(const proto::NodeStatus& source, const proto::NodeStatus& target,
                         uint64_t fragment_bytes) {
   const auto bytes = static_cast<double>(fragment_bytes);
-  const double max_fraction =
-      get_used_fraction(source.usage(), source.node().is_repair_space_exhausted() ? 0 : -bytes);
+  const bool blocks_repair = source.node().is_repair_space_exhausted();
+  double max_fraction = get_used_fraction(source.usage(), blocks_repair ? 0 : -bytes);
+  // A node that is not quite full can refuse a repair too. Its fragment need only fit the target.
+  if (blocks_repair && !target.node().is_repair_space_exhausted())
+    max_fraction = std::max(max_fraction, 1.0);
   return has_usage_gap(source.node(), target.node()) &&
          max_fraction >= get_used_fraction(target.usage(), bytes);
 }

@@ -24,7 +24,8 @@ UnbalancedNodes find_unbalanced_nodes(const proto::ClusterMap& map);
 bool has_usage_gap(const proto::NodeRecord& source, const proto::NodeRecord& target);
 
 // Returns true if the nodes have a usage gap, and moving `fragment_bytes` leaves `source` at least
-// as full as `target`. A source without space for repair is compared as it is before the move.
+// as full as `target`. A source without space for repair is compared as it is before the move, and
+// as at least full if the target has such space.
 bool is_move_beneficial(const proto::NodeStatus& source, const proto::NodeStatus& target,
                         uint64_t fragment_bytes);
 

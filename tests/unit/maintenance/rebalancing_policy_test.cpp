@@ -71,6 +71,16 @@ TEST(RebalancingPolicyTest, NodeWithoutRepairSpaceIsASourceDespiteASmallGap) {
   EXPECT_FALSE(is_move_beneficial(source, make_status(97), 5));
 }
 
+TEST(RebalancingPolicyTest, NodeThatHasRefusedARepairMayFillATargetWithRepairSpace) {
+  proto::NodeStatus source = make_status(98);
+  source.mutable_node()->set_is_repair_space_exhausted(true);
+  proto::NodeStatus target = make_status(95);
+  EXPECT_TRUE(is_move_beneficial(source, target, 4));
+  EXPECT_FALSE(is_move_beneficial(source, target, 6));
+  target.mutable_node()->set_is_repair_space_exhausted(true);
+  EXPECT_FALSE(is_move_beneficial(source, target, 4));
+}
+
 TEST(RebalancingPolicyTest, NodesAboveTheMeanAreTargetsOnlyWhileANodeLacksRepairSpace) {
   proto::ClusterMap map = make_map({{7, 100}, {3, 92}, {5, 35}});
   EXPECT_THAT(find_unbalanced_nodes(map).targets, SizeIs(5));
