@@ -537,6 +537,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Backfill of a large file onto a slow disk exceeded 10 minutes](bugs/slow-disk-exceeds-backfill-deadline.md)
 - [A slow disk beside a hung one stays locked after the node's stop](bugs/slow-disk-stays-locked.md)
 - [Three slow disks failed most writes](bugs/slow-disks-fail-writes.md)
+- [A gateway that started slowly refused its first changes](bugs/slow-gateway-start.md)
 - [Suspected growth of CPU time and memory at a constant load](bugs/slow-growth.md)
 - [A failover on a slow network exceeded the commit reserve](bugs/slow-network-failover.md)
 - [One slow disk stopped backfill after a relocation](bugs/slow-node-blocks-backfill.md)

@@ -4,12 +4,14 @@ import ctypes
 import errno
 import fcntl
 import os
+import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import wait_until
+from local_cluster import BINARY, wait_until
 from mount_support import expect_errno, open_descriptor, pause_mount
 from nfs_support import REQUIRES_GANESHA, add_gateway, run_as_server
 
@@ -137,3 +139,24 @@ def test_close_by_a_running_server_releases_its_lock(gateway, directory, tmp_pat
     run_as_server(tmp_path, program, gateway.mount_point / directory.name / "file")
     with open_descriptor(directory / "file", os.O_RDWR) as descriptor:
         assert try_lock(descriptor)
+
+
+def test_slow_start_of_a_gateway_is_no_silence(shared_cluster, tmp_path):
+    mount_point, log_path, pid_path = tmp_path / "mnt", tmp_path / "log", tmp_path / "pid"
+    mount_point.mkdir()
+    # A gateway refuses changes after 11 s without the controller. No test uses this device number.
+    with subprocess.Popen([
+            "strace", "-o", tmp_path / "trace", "--trace=fsopen",
+            "--inject=fsopen:delay_enter=12s:when=1", BINARY, "mount", "--foreground", mount_point,
+            "--config", shared_cluster.config_path, "-o", "hard,device_minor=950",
+            "--pid-file", pid_path, "--log-file", log_path]) as process:
+        try:
+            wait_until(lambda: pid_path.exists() or process.poll() is not None)
+            wait_until(lambda: os.path.ismount(mount_point))
+            # Two probe intervals.
+            time.sleep(1)
+            os.listdir(mount_point)
+        finally:
+            os.kill(int(pid_path.read_text()), signal.SIGTERM)
+    assert "(DELAYED)" in (tmp_path / "trace").read_text()
+    assert "after a silence" not in log_path.read_text()
