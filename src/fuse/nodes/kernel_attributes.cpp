@@ -16,10 +16,12 @@ void KernelAttributes::record_attributes(const FileAttributes& attributes, TimeP
                                          TimePoint now) {
   has_reply_after_inflation_ = true;
   if (!owner_ids_.empty()) {
-    // The results of overlapping requests arrive in any order.
+    // The results of overlapping requests arrive in any order. An update of a frozen file
+    // starts a generation with the same version.
     if (request_time < response_time_ &&
-        std::tie(attributes.version, attributes.ctime_ns, request_time) <
-            std::tie(latest_.version, latest_.ctime_ns, request_time_)) {
+        std::tie(attributes.handle.generation, attributes.version, attributes.ctime_ns,
+                 request_time) <
+            std::tie(latest_.handle.generation, latest_.version, latest_.ctime_ns, request_time_)) {
       return;
     }
     if (attributes.size != expected_size_ || attributes.mode != latest_.mode ||
