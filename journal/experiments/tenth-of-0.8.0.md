@@ -67,3 +67,14 @@ With that queue, **twice the floor's p99 needs a median of about 1.4 times the f
 
 **The lookups are the worst gap.** 28,000 calls per second became 123,000 metadata requests, 15,000 session updates and 96,000 fragment reads: each `open` fetches its 4 KB file from ten nodes, although nothing reads it.
 Metadata loops then had 60 iterations over 8 ms per second, a commit took 42 ms, and generators had 13 threads waiting for a core. Nothing is cached yet.
+
+## One host
+
+`39b0ce9b` and `3ab1e357` alternated three times on a separate 32-core machine, with 18 nodes on tmpfs. Its processors waited for their host for half as long as they ran or more, so **the runs decide nothing.**
+
+| | 0.7.0 | New |
+|---|---|---|
+| Four mounts, 2,000 writes/s, 1% slow: p99, ms | 18, 37, 50 | 10, 12, 90 |
+| The library, 6,000 writes/s, 1% slow: p99, ms | 297, 91, 51 | 173, 54, 48 |
+| One writer: p50, ms | 4.5, 1.2, 1.6 | 3.9, 1.9, 1.0 |
+| 512 writers of 4 KiB: writes/s | 4,950, 30,015, 16,911 | 10,202, 13,853, 45,398 |
