@@ -250,6 +250,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Intact replicas diverged from a rolled-back group without a report](bugs/equal-terms-after-rollback.md)
 - [With `attribute_timeout_ms`, changes by path gave `ESTALE` beside replacements](bugs/estale-with-cached-entries.md)
 - [`AT_EMPTY_PATH` with a path gives `ESTALE` beside replacements](bugs/estale-with-empty-path-flag.md)
+- [A node that exited beside a slow disk reported a crash](bugs/exit-with-hung-disk-failed.md)
 - [One short pause stalled a mount with many open files](bugs/expiry-of-many-watches.md)
 - [The expiry of old locks released a new one](bugs/expiry-releases-new-lock.md)
 - [Extended attribute calls by path gave `ESTALE` during recreations](bugs/extended-attributes-during-recreation.md)
@@ -616,6 +617,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Bad sectors accumulated in the data of backups](bugs/unreadable-sectors-of-backups.md)
 - [`futimesat`, `setxattrat` and `removexattrat` gave `ESTALE` beside replacements](bugs/unrecognized-calls-by-path.md)
 - [A creation gave `EIO` and was applied; a `chmod` succeeded and was not](bugs/untrue-create-and-chmod-results.md)
+- [The update of a frozen file failed beside a truncating open](bugs/update-saw-old-generation.md)
 - [Updates of dirty mappings delayed other files](bugs/updates-write-single-pages.md)
 - [The upgrade test failed when the host's disk stalled](bugs/upgrade-test-on-stalled-disk.md)
 - [Backups of 0.4.0 were checked by wall clocks, and gave false loss reports](bugs/version-1-backups.md)

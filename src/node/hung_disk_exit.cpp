@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <exception>
 #include <string>
 
 #include "common/log.h"
@@ -26,6 +27,10 @@ void exit_with_hung_disks(const std::vector<std::filesystem::path>& working_dire
       descriptors.push_back(descriptor);
     }
   }
+  // A thread that loses its socket throws, which must not make this exit a failure.
+  std::set_terminate([] {
+    while (true) ::pause();
+  });
   // After close(), a thread that still runs could write to whatever file got the number next.
   const int unusable_descriptor = ::open("/", O_PATH | O_CLOEXEC);
   for (const int descriptor : descriptors) ::dup2(unusable_descriptor, descriptor);
