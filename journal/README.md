@@ -156,6 +156,7 @@ Model-labelled reviews of designs and tests.
 - [Review of the changed tests, 3b7592b to 482ba17](reviews/changed-tests-review.md)
 - [Attempts to break extent runs, paced merging and updates of frozen files](reviews/extent-runs-and-frozen-updates.md)
 - [The remaining limits of mappings, checked against the kernel's source](reviews/limits-of-mappings.md)
+- [Relays under faults](reviews/relays-under-faults.md)
 - [Review of the changes for 0.6.0](reviews/review-of-0.6.0.md)
 - [Safety review](reviews/safety-review.md)
 - [Review of snapshots, mirrors and six limits of FUSE](reviews/snapshots-and-mirrors.md)
