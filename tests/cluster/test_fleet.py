@@ -97,7 +97,7 @@ def get_row(text, first_cell):
 
 def test_procedure_reads_everything_back_after_losses_and_detects_a_lost_file(fleet):
     assert "1,333 deletes under 53 writers" in fleet.start_tool("prepare").communicate()[0]
-    fleet.start_steps("floor", "setup", "night", "--interface", "library")
+    fleet.start_steps("floor", "setup", "night")
     leader, storage_node = fleet.wait_for_line("Cut the power now:")
     # The storage host becomes silent without closing its connection to the coordinator.
     with fleet.processes.pop(storage_node) as silent_process:

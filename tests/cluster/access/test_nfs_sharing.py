@@ -4,6 +4,7 @@ import ctypes
 import errno
 import fcntl
 import os
+import random
 import signal
 import subprocess
 import time
@@ -144,19 +145,28 @@ def test_close_by_a_running_server_releases_its_lock(gateway, directory, tmp_pat
 def test_slow_start_of_a_gateway_is_no_silence(shared_cluster, tmp_path):
     mount_point, log_path, pid_path = tmp_path / "mnt", tmp_path / "log", tmp_path / "pid"
     mount_point.mkdir()
-    # A gateway refuses changes after 11 s without the controller. No test uses this device number.
-    with subprocess.Popen([
-            "strace", "-o", tmp_path / "trace", "--trace=fsopen",
-            "--inject=fsopen:delay_enter=12s:when=1", BINARY, "mount", "--foreground", mount_point,
-            "--config", shared_cluster.config_path, "-o", "hard,device_minor=950",
-            "--pid-file", pid_path, "--log-file", log_path]) as process:
-        try:
-            wait_until(lambda: pid_path.exists() or process.poll() is not None)
-            wait_until(lambda: os.path.ismount(mount_point))
-            # Two probe intervals.
-            time.sleep(1)
-            os.listdir(mount_point)
-        finally:
-            os.kill(int(pid_path.read_text()), signal.SIGTERM)
+
+    def try_slow_start():
+        """A gateway refuses changes after 11 s without the controller."""
+        with subprocess.Popen([
+                "strace", "-o", tmp_path / "trace", "--trace=fsopen",
+                "--inject=fsopen:delay_enter=12s:when=1", BINARY, "mount", "--foreground",
+                mount_point, "--config", shared_cluster.config_path, "--pid-file", pid_path,
+                "--log-file", log_path, "-o", f"hard,device_minor={random.randrange(500, 900)}"],
+                stderr=subprocess.PIPE, text=True) as process:
+            wait_until(lambda: pid_path.exists() or process.poll() is not None, timeout=120)
+            if process.returncode is not None:
+                # Another test can have the device number.
+                assert "is in use by another file system" in process.stderr.read()
+                return False
+            try:
+                # Two probe intervals.
+                time.sleep(1)
+                assert os.path.ismount(mount_point)
+            finally:
+                os.kill(int(pid_path.read_text()), signal.SIGTERM)
+        return True
+
+    wait_until(try_slow_start, timeout=400)
     assert "(DELAYED)" in (tmp_path / "trace").read_text()
     assert "after a silence" not in log_path.read_text()
