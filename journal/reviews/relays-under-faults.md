@@ -14,12 +14,18 @@ A model-labelled review of `072f3c54`, by a model that wrote none of the code.
 
 The last run is weak evidence for `availability` and `definite_result`.
 
-## P4 on a silent mount: incomplete
+## P4 on a silent mount
 
-One process appended to and truncated 8 files, and read them on a second mount with `pread`, AIO, `sendfile` and mappings.
-While that mount was paused, reads of files with cached pages returned old contents from 0.3 s on, as in the known issue `stale-size-on-silent-mount`.
-The test program then hung. The cause is not established: it paused the mount from the process that mapped its files, so it may have blocked itself.
-So there is no result for cut-off mounts, slow relays, snapshot restores, revoked credentials or forwarded changes, and no comparison with 0.7.0.
+One process appended to and truncated files, and compared every byte that a second mount returned to `pread`, AIO and `sendfile`. There was one run each of this code and of 0.7.0, with one partition.
+
+| Fault | Result |
+|---|---|
+| The mount is cut off: fully, inbound, from the leader, or from all but the leader | No wrong read |
+| Relays are delayed by 50 to 400 ms, or paused; the leader is paused; a snapshot is restored during a cut | No wrong read |
+| The credential is revoked | `EACCES`, and no old data |
+| The mount is paused | `sendfile` returned old pages 17 times, and 16 times in 0.7.0: the known issue `stale-size-on-silent-mount`. 0.7.0 also returned zeros 5 times |
+
+No write failed, and the longest took 0.31 s. Mappings and forwarded changes were not tested: the first program had mappings, and blocked the thread that should have ended the cut in a page fault.
 
 ## Changed tests
 
