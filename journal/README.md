@@ -175,6 +175,7 @@ The cause of each fault, its fix, and the rejected fixes.
 - [Anomalies of old load runs (not reproduced)](bugs/anomalies-of-old-load-runs.md)
 - [An AIO append overwrote data after another mount's truncation](bugs/append-after-overlapping-truncation.md)
 - [A hard mount gave `EIO` for a file's first append](bugs/append-at-inflated-size.md)
+- [The library's open for appending could return a frozen file](bugs/append-open-lost-its-registration.md)
 - [`stat` returned an old mode after the ctime had decreased](bugs/attributes-ordered-by-ctime.md)
 - [Backfill did not finish with 14 live nodes](bugs/backfill-beyond-ten-minutes.md)
 - [Repair and `gc run` fail in the rebalancing simulation](bugs/backfill-fails-during-rebalancing.md)

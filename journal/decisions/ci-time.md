@@ -24,6 +24,8 @@ The first run on all 32 cores, beside other work, took 0:28 for a cached release
 **Extrapolated to 32 idle cores:** the stages at normal priority take 1.5 (CTest), 1 (overload), 9 (pytest) and 3 minutes (sanitized unit tests), so a warm run takes about 15.
 A cold run has about 520 processor minutes, so its limit is 16 minutes. Two cores need over four hours for it.
 
+**Measured:** with warm caches on an idle machine, a run took 16 minutes. The simulations under ASan were its last stage. A mostly cold run beside other work took 28.
+
 ## The linter
 
 | Option | Result |

@@ -9,6 +9,16 @@ Task<Result<FileAttributes>> OpenFile::open_created_file(Client& client,
                                                          Task<Result<FileAttributes>> creation) {
   QFS_CO_ASSIGN_OR_RETURN(FileAttributes attributes, co_await creation);
   if (attributes.is_frozen) co_return co_await start_update(client, std::move(attributes));
+  // This client's own release can have overtaken the registration, and frozen a file with contents.
+  if (attributes.needs_writer_registration() && attributes.size > 0) {
+    PendingWriter writer(client);
+    writer.replace_count(attributes.handle);
+    if (co_await client.get_writer_registry().ensure_registration(attributes.handle) == false) {
+      writer.replace_count(std::nullopt);
+      co_return co_await start_update(client, std::move(attributes));
+    }
+    writer.take_count();
+  }
   claim_file(client, attributes);
   claim_as_writer(client);
   is_writer_ = is_write_once_;

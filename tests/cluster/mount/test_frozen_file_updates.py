@@ -7,6 +7,7 @@ import os
 import shutil
 import subprocess
 import sys
+import time
 import zipfile
 from concurrent.futures import ThreadPoolExecutor
 
@@ -127,6 +128,22 @@ def test_library_updates_a_frozen_file(shared_cluster, paths, mode, expected):
         with file_system.open(path, mode) as file:
             file.write(b"X")
         assert (reader.read(), paths[0].read_bytes()) == (b"first", expected)
+
+
+def test_library_appends_beside_the_close_of_another_thread(shared_cluster, paths):
+    file_system = quorumfs.FileSystem(shared_cluster.config_path)
+    path = f"/{paths[0].parent.name}/frame"
+    with ThreadPoolExecutor(1) as executor:
+        for index in range(200):
+            with file_system.open(path, "wb") as file:
+                file.write(b"first")
+            # Its close freezes the file again, unless the other open has registered.
+            with file_system.open(path, "r+b"):
+                opened = executor.submit(file_system.open, path, "ab")
+                time.sleep(index * 10e-6)
+            with opened.result() as file:
+                file.write(b"X")
+    assert paths[0].read_bytes() == b"firstX"
 
 
 def test_update_keeps_snapshots_usage_and_mirrors_correct(start_cluster, tmp_path):
